@@ -194,7 +194,7 @@ func TestIncidentMeasuredFilesAreLinkedAndTouched(t *testing.T) {
 		nodes = slices.DeleteFunc(nodes, func(p cluster.Process) bool { return !alive(p.PID) }) // for good, since IDs are used again
 		return len(nodes)
 	}
-	for _, script := range []string{`ln weights server "$0"`, `touch -a server && touch "$0/old" && ln -f weights "$0/old"`} {
+	for _, script := range []string{`ln weights server "$0"`, `touch -ac server && touch "$0/old" && ln -f weights "$0/old"`} {
 		phones.wantAllRight("after "+script, func() {
 			change := exec.Command("sh", "-c", script, elsewhere)
 			change.Dir = filepath.Dir(model.Server.Path)

@@ -38,8 +38,10 @@ func TestOnlyADevelopmentFleetServesAnUncheckedModelServer(t *testing.T) {
 		{"release", "publish", "--dir", f.dir, "--binary", config, "--node-config", config},
 		{"release", "publish", "--dir", f.dir, "--binary", config},
 		{"release", "reproduce", "--config", f.Device(), "--source", "..", current},
+		{"approval", "draft", "--config", f.Device(), "--out", filepath.Join(t.TempDir(), "approval.json"), "--add", current},
+		{"monitor", "--config", f.Device(), "--state", t.TempDir(), "--once"},
 	} {
-		if r := run(args...); r.code != 1 || !strings.Contains(r.stderr, advice) {
+		if r := run(args...); r.code != 1 || !strings.Contains(r.stdout+r.stderr, advice) {
 			t.Errorf("%q gave %+v", args, r)
 		}
 	}

@@ -119,3 +119,7 @@ Ending a sound user's answer was itself a bug, and [is gone](bugs/test-ends-an-a
 | **Give the last slot away only while some open answer keeps the rate** | Costs a sound server one token's wait, in a burst |
 
 Answers that fill every slot at the rate, and then all slow down, look exactly like a server that has slowed down. They take the seat out until one ends, and none is broken.
+
+## A touch and a write
+
+The excuse for a `touch` [hid a write through a mapping](bugs/touch-hides-a-mapped-write.md), and is gone. The platform no longer looks for a harmless cause of a moved time. It wants proof that nobody could have written.

@@ -106,6 +106,9 @@ func draftApproval(ctx context.Context, args []string) error {
 	if err := edit.apply(next, prev, s); err != nil {
 		return err
 	}
+	if err := edit.checkReleases(ctx, s.Root()); err != nil {
+		return err
+	}
 	if err := hardware.apply(ctx, next, s); err != nil {
 		return err
 	}

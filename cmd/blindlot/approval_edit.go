@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,7 +16,9 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // An approvalEdit is what the flags of "approval draft" change.
@@ -153,6 +156,24 @@ func (e *approvalEdit) apply(next, prev *manifest.Approval, log *view.Snapshot) 
 		}
 	}
 	return nil
+}
+
+// checkReleases fails if the draft adds a release that only a development fleet may serve. A platform whose trust root was edited would serve it.
+func (e *approvalEdit) checkReleases(ctx context.Context, root *trustroot.Root) error {
+	var added []attest.Measurement
+	for _, edit := range e.pools {
+		added = append(added, edit.add...)
+	}
+	if len(added) == 0 || root.Development() {
+		return nil
+	}
+	releases, err := findReleases(ctx, root, added...)
+	for _, r := range releases {
+		if fault := launch.ProductionFault([]byte(r.Config)); fault != nil {
+			return fmt.Errorf("--add %s: %w", r.Measurement, fault)
+		}
+	}
+	return err
 }
 
 // inService returns the seats of a roster that are listed, or that are out only to restart in a rollout.

@@ -133,7 +133,7 @@ func releaseConfig(ctx context.Context, op *api.Operator, pool, path string) ([]
 
 // checkForFleet fails if nodes would refuse a configuration in the fleet whose trust root is in rootFile.
 func checkForFleet(nodeConfig []byte, rootFile string) error {
-	unfit := productionFault(nodeConfig)
+	unfit := launch.ProductionFault(nodeConfig)
 	if unfit == nil {
 		return nil
 	}
@@ -142,17 +142,6 @@ func checkForFleet(nodeConfig []byte, rootFile string) error {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("the node's configuration: %w", unfit), err)
-}
-
-// productionFault says why only a development fleet's nodes would serve with a configuration. It reads the model alone,
-// since another node binary may have keys that this program does not know.
-func productionFault(nodeConfig []byte) error {
-	model := launch.ModelOf(nodeConfig)
-	if model == nil {
-		return nil
-	}
-	_, err := model.Check()
-	return errors.Join(err, model.Test.Validate())
 }
 
 func parseMeasurement(s string) (attest.Measurement, error) {

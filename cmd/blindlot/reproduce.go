@@ -45,10 +45,15 @@ func reproduce(ctx context.Context, args []string) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	release, err := findRelease(ctx, *config, filepath.Join(scratch, "log"), m)
+	root, err := trustroot.Load(*config)
 	if err != nil {
 		return err
 	}
+	found, err := findReleases(ctx, root, m)
+	if err != nil {
+		return err
+	}
+	release := found[0]
 	fmt.Printf("Entry %d of the log names commit %q and binary %s.\nIts configuration: %q\n", release.Entry, release.Commit, release.Binary, release.Config)
 	// A platform whose trust root was edited would serve it, so the app team must not approve it.
 	if err := checkForFleet([]byte(release.Config), *config); err != nil {
@@ -81,24 +86,28 @@ func buildNode(ctx context.Context, source, commit, out string) error {
 	return build.Run()
 }
 
-// findRelease reads the whole public log, as a monitor does.
-func findRelease(ctx context.Context, config, dir string, m attest.Measurement) (monitor.Release, error) {
-	root, err := trustroot.Load(config)
+// findReleases reads the whole public log, as a monitor does.
+func findReleases(ctx context.Context, root *trustroot.Root, wanted ...attest.Measurement) (found []monitor.Release, err error) {
+	dir, err := os.MkdirTemp("", "blindlot-log")
 	if err != nil {
-		return monitor.Release{}, err
+		return nil, err
 	}
+	defer os.RemoveAll(dir)
 	auditor, err := monitor.Open(root, dir, monitor.Options{})
 	if err != nil {
-		return monitor.Release{}, err
+		return nil, err
 	}
 	defer auditor.Close()
 	if err := auditor.Sync(ctx); err != nil {
-		return monitor.Release{}, err
+		return nil, err
 	}
 	report := auditor.Report()
-	i := slices.IndexFunc(report.Releases, func(r monitor.ReleaseReport) bool { return r.Measurement == m && r.Binary != "" })
-	if i < 0 {
-		return monitor.Release{}, fmt.Errorf("the %d entries of the log that could be read hold no release %s", report.Checkpoint.Size, m)
+	for _, m := range wanted {
+		i := slices.IndexFunc(report.Releases, func(r monitor.ReleaseReport) bool { return r.Measurement == m && r.Binary != "" })
+		if i < 0 {
+			return nil, fmt.Errorf("the %d entries of the log that could be read hold no release %s", report.Checkpoint.Size, m)
+		}
+		found = append(found, report.Releases[i].Release)
 	}
-	return report.Releases[i].Release, nil
+	return found, nil
 }

@@ -152,7 +152,7 @@ func readNodeConfig(path string) ([]byte, error) {
 	if err == nil {
 		err = config.Decode(path, measured, new(map[string]any))
 	}
-	if fault := productionFault(measured); err == nil && fault != nil {
+	if fault := launch.ProductionFault(measured); err == nil && fault != nil {
 		noteUp(fault.Error())
 	}
 	return measured, err

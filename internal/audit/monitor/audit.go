@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 const (
@@ -205,6 +206,10 @@ func (a *audit) readRelease(e *logentry.Release) {
 	default:
 		r.Problem = "no approver signed it"
 		a.report(true, KindUnapproved, "%v", err)
+	}
+	if fault := launch.ProductionFault(e.Config); fault != nil && !a.root.Development() {
+		r.Problem = "its model server is not a safe one"
+		a.report(true, KindUnapproved, "release %s: %v", short(r.Measurement), fault)
 	}
 	if old := a.release(r.Measurement); old == nil {
 		a.Releases = append(a.Releases, r)

@@ -3,6 +3,8 @@ package platform
 import (
 	"errors"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,29 +14,63 @@ import (
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
-func TestAWriteThroughAMappingIsNoticed(t *testing.T) {
-	for _, dir := range []string{"/dev/shm", t.TempDir()} {
-		file, err := os.CreateTemp(dir, "weights")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer os.Remove(file.Name())
-		defer file.Close()
-		file.WriteString("weights")
-		mapped, err := unix.Mmap(int(file.Fd()), 0, 7, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer unix.Munmap(mapped)
-		mapped[0] = 'W' // the page is dirty before the launch, so a later write causes no fault
-		time.Sleep(fileClockStep)
-		files, err := measure(&launch.Model{Server: listed(t, file.Name())}, true)
-		if err != nil {
-			t.Fatal(err)
-		}
-		mapped[1] = 'E'
-		if files.check() == nil {
-			t.Errorf("a write in %s went unnoticed", dir)
+// mapWeights returns a writable mapping of a file that no descriptor holds open.
+func mapWeights(t *testing.T, path string) []byte {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return mapped
+}
+
+func TestNothingHidesAWriteThroughAMapping(t *testing.T) {
+	for name, hide := range map[string]func(file, elsewhere string) error{
+		"nothing": func(_, _ string) error { return nil },
+		"touch":   func(file, _ string) error { return exec.Command("touch", file).Run() },
+		"its former time and a link": func(file, elsewhere string) error {
+			return errors.Join(os.Chtimes(file, longAgo, longAgo), os.Link(file, elsewhere))
+		},
+	} {
+		for _, within := range []string{"/dev/shm", t.TempDir()} {
+			for _, mapping := range []string{"is older than the launch", "stays", "ends"} {
+				dir, err := os.MkdirTemp(within, "weights")
+				defer os.RemoveAll(dir)
+				file := filepath.Join(dir, "a")
+				if err := errors.Join(err, os.WriteFile(file, []byte("a"), 0o600), os.Chtimes(file, longAgo, longAgo)); err != nil {
+					t.Fatal(err)
+				}
+				var mapped []byte
+				if mapping == "is older than the launch" {
+					mapped = mapWeights(t, file)
+					copy(mapped, "a") // The page is dirty, so a later write causes no fault.
+				}
+				time.Sleep(fileClockStep)
+				files, err := measure(&launch.Model{Server: listed(t, file)}, true)
+				if mapped == nil {
+					if err != nil {
+						t.Fatal(err)
+					}
+					mapped = mapWeights(t, file)
+				}
+				copy(mapped, "b")
+				copy(mapped, "a")
+				if mapping == "ends" {
+					unix.Munmap(mapped)
+				} else {
+					defer unix.Munmap(mapped)
+				}
+				if err := hide(file, filepath.Join(dir, "b")); err != nil {
+					t.Fatal(err)
+				}
+				if files.check() == nil {
+					t.Errorf("in %s, with a mapping that %s, %s hid the write", within, mapping, name)
+				}
+			}
 		}
 	}
 }
@@ -45,15 +81,7 @@ func afterMappedWrite(t *testing.T) (_ *measuredFiles, file string) {
 		if !datesMappedWrites(path) {
 			t.Skip("this file system does not date such a write")
 		}
-		file, err := os.OpenFile(path, os.O_RDWR, 0)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		if err != nil {
-			return err
-		}
+		mapped := mapWeights(t, path)
 		copy(mapped, "b")
 		copy(mapped, "a")
 		return unix.Munmap(mapped)

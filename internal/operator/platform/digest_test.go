@@ -38,6 +38,12 @@ func TestAnyChangeToAMeasuredFolderIsNoticed(t *testing.T) {
 		"the listed link is moved": func(at func(string) string) error {
 			return errors.Join(os.Remove(at("current")), os.Symlink("v1/lib", at("current")))
 		},
+		"the listed link is moved and put back": func(at func(string) string) error {
+			return errors.Join(os.Remove(at("current")), os.Symlink("v1/lib", at("current")), os.Remove(at("current")), os.Symlink("v1", at("current")))
+		},
+		"a folder above is moved and put back": func(at func(string) string) error {
+			return errors.Join(os.Rename(at("."), at("../aside")), os.Rename(at("../aside"), at(".")))
+		},
 		"a copy that keeps size and time": func(at func(string) string) error {
 			was, _ := os.Stat(at("v1/lib/a"))
 			return errors.Join(os.WriteFile(at("v1/lib/a"), []byte("c"), 0o600), os.Chtimes(at("v1/lib/a"), was.ModTime(), was.ModTime()))
@@ -109,22 +115,21 @@ func touch(file, _ string) error { return exec.Command("touch", file, filepath.D
 func touchAccessTime(file, _ string) error { return os.Chtimes(file, time.Now(), time.Time{}) }
 
 func TestAFileThatWasNeverWrittenEndsNoNode(t *testing.T) {
-	const accessTimeAlone = "a new access time alone, as by touch -a"
 	for name, change := range map[string]fileChange{
 		"a new hard link": {do: os.Link},
 		"a new mode":      {do: func(file, _ string) error { return os.Chmod(file, 0o644) }},
-		"a new time":      {touch, true},
+		"a new time":      {func(file, _ string) error { return os.Chtimes(file, time.Now(), time.Now()) }, true},
 		"a hard link that came and went": {func(file, elsewhere string) error {
 			return errors.Join(os.Link(file, elsewhere), os.Remove(elsewhere))
 		}, true},
 		"a hard link that is renamed, as by ln -f": {func(file, elsewhere string) error {
 			return errors.Join(os.Link(file, elsewhere+"~"), os.Rename(elsewhere+"~", elsewhere))
 		}, true},
-		accessTimeAlone: {touchAccessTime, true},
+		"a new access time alone": {touchAccessTime, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			files, file := change.after(t)
-			if name == accessTimeAlone && !fileevents.Add(file).Complete() {
+			if !fileevents.Add(file).Complete() {
 				t.Skip("this file system can be written with no report")
 			}
 			if err := errors.Join(files.check(), files.check(), change.do(file, filepath.Join(t.TempDir(), "c")), files.check()); err != nil {
@@ -140,8 +145,8 @@ func TestAFileThatWasNeverWrittenEndsNoNode(t *testing.T) {
 
 // The folder is not measured here, so its other entries may change.
 func TestOnlyTheListedNameOfAFileMustStayInPlace(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("needs inotify")
+	if !fileevents.Add(t.TempDir()).Complete() {
+		t.Skip("this file system can be written with no report")
 	}
 	for script, harmless := range map[string]bool{
 		"touch b && ln -f a b":                         true,

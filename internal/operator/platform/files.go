@@ -2,20 +2,16 @@ package platform
 
 import (
 	"fmt"
-	"hash/maphash"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"larchmere.example/blindlot/internal/operator/platform/fileevents"
 )
 
-// measuredFiles remember how measured paths looked and what they held, so that only a path that looks different must be read again.
+// measuredFiles remember how measured paths looked and what they held.
 type measuredFiles struct {
 	// contents holds contentOf each path that was hashed. It does not change after that.
 	contents map[string]string
@@ -28,7 +24,7 @@ type measuredFiles struct {
 	changed error
 }
 
-// A fileWatch holds what the kernel had reported of a path before its state was last noted.
+// A fileWatch holds what the kernel had reported of a path before it was hashed.
 type fileWatch struct {
 	*fileevents.Watch
 	noted fileevents.Counts
@@ -45,16 +41,7 @@ type fileState struct {
 	device, inode     uint64
 	size              int64
 	modified, changed unix.Timespec
-	isDir             bool
-	attributes        attributes
-	// fingerprint is set for a file whose times do not show a write through a shared memory mapping.
-	fingerprint uint64
-}
-
-// attributes are what can move a file's changed time with no write.
-type attributes struct {
-	links, mode  uint64
-	owner, group uint32
+	isDir, isFile     bool
 }
 
 func stateOf(path string) fileState {
@@ -63,30 +50,8 @@ func stateOf(path string) fileState {
 		return fileState{}
 	}
 	state := fileState{device: uint64(s.Dev), inode: s.Ino, size: s.Size, modified: s.Mtim, changed: s.Ctim} //nolint:unconvert // Dev is narrower on macOS
-	state.attributes = attributes{uint64(s.Nlink), uint64(s.Mode), s.Uid, s.Gid}                             //nolint:unconvert // So is Nlink
-	state.isDir = s.Mode&unix.S_IFMT == unix.S_IFDIR
-	if s.Mode&unix.S_IFMT == unix.S_IFREG && !datesMappedWrites(path) {
-		state.fingerprint = fingerprint(path)
-	}
+	state.isDir, state.isFile = s.Mode&unix.S_IFMT == unix.S_IFDIR, s.Mode&unix.S_IFMT == unix.S_IFREG
 	return state
-}
-
-// fingerprintSeed is the platform's secret, so that no edit can be made to keep a fingerprint.
-var fingerprintSeed = maphash.MakeSeed()
-
-// fingerprint is several times as fast as a digest. It returns 0 for a file that cannot be read.
-func fingerprint(path string) uint64 {
-	f, err := os.Open(path)
-	if err != nil {
-		return 0
-	}
-	defer f.Close()
-	var hash maphash.Hash
-	hash.SetSeed(fingerprintSeed)
-	if _, err := io.Copy(&hash, f); err != nil {
-		return 0
-	}
-	return hash.Sum64()
 }
 
 // read returns contentOf a path. It notes the path's state first, so that a later check finds any change that it has missed.
@@ -95,6 +60,9 @@ func (f *measuredFiles) read(path string) (content string, err error) {
 	if !f.has(path) {
 		f.watch(path)
 		f.states[path] = stateOf(path)
+		if f.states[path].isFile {
+			datesMappedWrites(path) // so that one during the hashing shows. The check judges a failure.
+		}
 		f.contents[path], err = contentOf(path, f.states[path].isDir)
 	}
 	return f.contents[path], err
@@ -129,11 +97,9 @@ func (f *measuredFiles) has(path string) bool {
 
 func (f *measuredFiles) paths() []string { return slices.Collect(maps.Keys(f.contents)) }
 
-// reportLag is how long a check waits for the report of a change that it has seen. The kernel makes the change first.
-const reportLag = 250 * time.Millisecond
-
-// check fails if any file has been written or replaced, or any folder's entries have changed. That holds even if all is now
+// check fails if any file may have been written or replaced, or any folder's entries have changed. That holds even if all is now
 // as before, since the server may have read something else meanwhile, and would keep that.
+// A time that has moved is excused only by proof that no program has had the file open for writing.
 func (f *measuredFiles) check() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -143,60 +109,35 @@ func (f *measuredFiles) check() error {
 	return f.changed
 }
 
-// compare looks at every path before it hashes any, since hashing takes long.
 func (f *measuredFiles) compare() error {
-	type look struct {
-		reported fileevents.Counts
-		state    fileState
-	}
-	suspects := map[string]look{}
-	fileevents.Sync()
-	for path, was := range f.states {
-		w := f.watches[path]
-		switch now := (look{w.Counts(), stateOf(path)}); {
-		case now.reported.Writes != w.noted.Writes || !now.state.sameFile(was):
-			return errChanged(path)
-		case now.state != was:
-			suspects[path] = now
-		default:
-			w.noted = now.reported
+	for _, path := range slices.Sorted(maps.Keys(f.states)) {
+		was, is, w := f.states[path], stateOf(path), f.watches[path]
+		dated, open, known := true, false, true
+		if is.isFile {
+			dated = datesMappedWrites(path)
+			open, known = hasWriter(path)
 		}
-	}
-	reportedBy := time.Now().Add(reportLag)
-	for path, now := range suspects {
-		if !f.onlyAttributesChanged(path, now.state, reportedBy) {
+		// The kernel reports that a writer has closed the file before it stops counting that writer, so none slips between these two looks.
+		fileevents.Sync()
+		reported := w.Counts()
+		unwritten := known && w.Complete() && reported == w.noted
+		switch {
+		case open:
+			return fmt.Errorf("%s is open for writing", path)
+		case reported.Writes != w.noted.Writes, !is.sameFile(was), is != was && !unwritten:
 			return errChanged(path)
+		case !dated && !unwritten:
+			return fmt.Errorf("a write to %s could go unseen: keep it on a disk, or have the platform's user own it", path)
 		}
-		f.watches[path].noted, f.states[path] = now.reported, now.state
+		f.states[path], w.noted = is, reported
 	}
 	return nil
 }
 
-// sameFile reports whether two states agree in all but their times and attributes.
+// sameFile reports whether two states agree in all but their times.
 func (s fileState) sameFile(other fileState) bool {
-	s.modified, s.changed, s.attributes = other.modified, other.changed, other.attributes
+	s.modified, s.changed = other.modified, other.changed
 	return s == other
-}
-
-// onlyAttributesChanged reports whether a new link, mode, owner or time accounts for a path's new state, and its content is as before.
-// A write through a mapping moves the times with no report, so the lack of a reported write is not enough.
-func (f *measuredFiles) onlyAttributesChanged(path string, is fileState, reportedBy time.Time) bool {
-	w, was := f.watches[path], f.states[path]
-	// This much shows even where the kernel reports nothing.
-	evident := is.attributes != was.attributes && is.modified == was.modified
-	if !evident && w.Counts() == w.noted {
-		time.Sleep(time.Until(reportedBy))
-	}
-	fileevents.Sync()
-	reported := w.Counts()
-	// A new access time, or the rename of another hard link, is not counted. But a write would have moved the modified time,
-	// and a complete watch would have heard that being put back.
-	explained := evident || reported != w.noted || w.Complete() && is.modified == was.modified
-	if reported.Writes != w.noted.Writes || reported.Overflows != w.noted.Overflows || !explained {
-		return false
-	}
-	content, err := contentOf(path, is.isDir)
-	return err == nil && content == f.contents[path]
 }
 
 func errChanged(path string) error { return fmt.Errorf("%s has changed since it was measured", path) }

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"larchmere.example/blindlot/internal/operator/platform/fileevents"
 )
 
 // datesMappedWrites sees to it that the next write to a file through a shared mapping moves its times, and reports whether it could.
@@ -30,6 +32,23 @@ func datesMappedWrites(path string) bool {
 	default: // unlike a full sync, this costs nothing for a clean file
 		return unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil
 	}
+}
+
+// hasWriter reports whether any program has a file open or mapped for writing, in which case Linux grants no lease on it.
+// Only the file's owner and root may ask.
+func hasWriter(path string) (has, known bool) {
+	f, err := os.Open(path)
+	if err != nil {
+		return false, false
+	}
+	defer f.Close()
+	if _, err = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err == nil {
+		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // Closing ends it too, unless a child is just being started.
+		return false, true
+	}
+	// A network's file system also refuses when its server has delegated nothing.
+	has = errors.Is(err, unix.EAGAIN) && fileevents.IsLocal(path)
+	return has, has
 }
 
 // frozen is a sealed memory file, which not even root can change.

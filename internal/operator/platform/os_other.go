@@ -14,6 +14,9 @@ import (
 // datesMappedWrites trusts a file's times, since only development fleets run here.
 func datesMappedWrites(string) bool { return true }
 
+// hasWriter never knows, since only Linux has leases.
+func hasWriter(string) (has, known bool) { return false, false }
+
 // frozen is a read-only file in a private folder.
 type frozen struct {
 	dir  string

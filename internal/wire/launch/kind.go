@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -84,7 +85,7 @@ func (m *Model) check() (Checked, error) {
 		if len(given["--model"]) == 0 {
 			return Checked{}, fmt.Errorf(`"model.args" must give %v --model`, c.Kind)
 		}
-		return c, m.listsLlamaFiles(given)
+		return c, m.listsAll(llamaFiles(given))
 	}
 	// The node can check that vLLM keeps chats apart only if it says what it has reused.
 	caches := len(given["--enable-prefix-caching"]) > 0 || len(given["--no-enable-prefix-caching"]) == 0
@@ -97,12 +98,29 @@ func (m *Model) check() (Checked, error) {
 			return Checked{}, fmt.Errorf(`replace %.60q with the absolute path of a folder that "model.files" lists`, c.Tokenizer)
 		}
 	}
-	return c, nil
+	return c, m.listsAll(vLLMFiles(given))
 }
 
-// listsLlamaFiles fails if an option names a file that is not measured. The sandbox shows the server the system's files too.
-func (m *Model) listsLlamaFiles(given map[string][]string) error {
+// vLLMFiles returns the values, beside the model and its tokenizer, that vLLM may take for paths.
+func vLLMFiles(given map[string][]string) []string {
+	// It tries a template's text as a path too, from its working folder, which is empty.
+	isText := func(v string) bool { return strings.Contains(v, "{") && filepath.IsLocal(v) }
+	isKeyword := func(v string) bool { return v == "auto" || v == "vllm" }
+	return slices.Concat(slices.DeleteFunc(given["--chat-template"], isText), slices.DeleteFunc(given["--generation-config"], isKeyword))
+}
+
+// firstShard matches the name of a model that is split over several files. llama.cpp finds the others by their names.
+var firstShard = regexp.MustCompile(`(?s)^(.*)-00001-of-(\d{5})\.gguf$`)
+
+// llamaFiles returns the paths that llama.cpp reads for its options.
+func llamaFiles(given map[string][]string) []string {
 	paths := slices.Concat(given["--model"], given["--mmproj"], given["--chat-template-file"])
+	if name := firstShard.FindStringSubmatch(paths[len(given["--model"])-1]); name != nil { // The last model counts.
+		count, _ := strconv.Atoi(name[2]) // five digits
+		for shard := 2; shard <= count; shard++ {
+			paths = append(paths, fmt.Sprintf("%s-%05d-of-%05d.gguf", name[1], shard, count))
+		}
+	}
 	for _, adapters := range given["--lora"] {
 		paths = append(paths, strings.Split(adapters, ",")...) // a colon here is part of the path
 	}
@@ -112,6 +130,11 @@ func (m *Model) listsLlamaFiles(given map[string][]string) error {
 			paths = append(paths, path)
 		}
 	}
+	return paths
+}
+
+// listsAll fails if a path is not measured. The sandbox shows the server the system's files too.
+func (m *Model) listsAll(paths []string) error {
 	for _, path := range paths {
 		if !m.lists(path) {
 			return fmt.Errorf(`replace %.60q with the absolute path of a file that "model.files" covers`, path)
@@ -124,7 +147,7 @@ func (m *Model) listsLlamaFiles(given map[string][]string) error {
 func (m *Model) lists(path string) bool {
 	return filepath.IsAbs(path) && !strings.Contains(path, "/..") && slices.ContainsFunc(m.Files, func(f File) bool {
 		inside, err := filepath.Rel(f.Path, path)
-		return err == nil && filepath.IsLocal(inside)
+		return err == nil && filepath.IsLocal(inside) && !strings.Contains(f.Path, "/..")
 	})
 }
 

@@ -24,6 +24,9 @@ func TestKnownServersWithSafeOptionsPass(t *testing.T) {
 		"-m /m/a.gguf -cram 0 -sps 0 --host {socket} -ngl -1 --embeddings --pooling last": {Kind: LlamaCPP},
 		soundLlama + " --lora /m/b,/m/c --lora-scaled /m/d:0.5,/m/e:1":                    {Kind: LlamaCPP},
 		soundVLLM: {VLLM, "/m/a"},
+		soundVLLM + " --chat-template /m/b --generation-config /m/c":                         {VLLM, "/m/a"},
+		soundVLLM + " --chat-template {{messages}}</s> --generation-config vllm":             {VLLM, "/m/a"},
+		soundLlama + " -m /m/a-00001-of-00003.gguf":                                          {Kind: LlamaCPP},
 		"serve /m/a --uds {socket} --enable-prompt-tokens-details --mm-processor-cache-gb 0": {VLLM, "/m/a"},
 		soundVLLM + " --tokenizer /m/b --tokenizer=/m/c -tp 2 --enforce-eager":               {VLLM, "/m/c"},
 	} {
@@ -35,6 +38,9 @@ func TestKnownServersWithSafeOptionsPass(t *testing.T) {
 
 func TestARefusalSaysWhatToChange(t *testing.T) {
 	without := func(args, option string) string { return strings.Replace(args, option, "", 1) }
+	listing := func(listed, weights string) *Model {
+		return &Model{Args: strings.Fields(strings.Replace(soundLlama, "/m/a.gguf", weights, 1)), Files: []File{{Path: listed}}}
+	}
 	for model, want := range map[*Model]string{
 		modelWith(""):                                                           "--host {socket}",
 		modelWith("-I stand-in.py {socket}"):                                    `remove "-I"`,
@@ -67,6 +73,12 @@ func TestARefusalSaysWhatToChange(t *testing.T) {
 		modelWith(soundVLLM + " --config /m/more.yaml"):                                                                 `remove "--config"`,
 		modelWith(soundVLLM + " --tokenizer Qwen/Qwen3-8B"):                                                             `"model.files"`,
 		modelWith(soundVLLM + " --tokenizer /m/../usr/share/a"):                                                         `"model.files"`,
+		modelWith(soundVLLM + " --chat-template /usr/share/a.jinja"):                                                    `"model.files"`,
+		modelWith(soundVLLM + " --chat-template=../../usr/share/{a}"):                                                   `"model.files"`,
+		modelWith(soundVLLM + " --chat-template template_chatml.jinja"):                                                 `"model.files"`,
+		modelWith(soundVLLM + " --generation-config /usr/share/a"):                                                      `"model.files"`,
+		listing("/usr/share/a-00001-of-00002.gguf", "/usr/share/a-00001-of-00002.gguf"):                                 "a-00002-of-00002.gguf",
+		listing("/usr/share/link/..", "/usr/share/a.gguf"):                                                              `"model.files"`,
 		modelWith(soundVLLM + " --tokenizer /mm"):                                                                       `"model.files"`,
 		modelWith("serve --config=/m/more.yaml" + strings.TrimPrefix(soundVLLM, "serve /m/a") + " --tokenizer /m/a"):    `"model.files"`,
 	} {

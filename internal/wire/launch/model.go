@@ -3,6 +3,7 @@ package launch
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -118,6 +119,17 @@ func ModelOf(nodeConfig []byte) *Model {
 		return nil
 	}
 	return parsed.Model
+}
+
+// ProductionFault says why only a development fleet's nodes would serve with a configuration. It reads the model alone,
+// since another node binary may have keys that this program does not know.
+func ProductionFault(nodeConfig []byte) error {
+	model := ModelOf(nodeConfig)
+	if model == nil {
+		return nil
+	}
+	_, err := model.Check()
+	return errors.Join(err, model.Test.Validate())
 }
 
 // A File is a file or folder on the platform's machine, with its digest in hex.

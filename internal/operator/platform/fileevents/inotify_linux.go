@@ -2,6 +2,7 @@ package fileevents
 
 import (
 	"encoding/binary"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	ownWrites    = unix.IN_MODIFY | unix.IN_DELETE_SELF
+	ownWrites    = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_DELETE_SELF
 	entryChanges = unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE
 )
 
@@ -52,19 +53,40 @@ func Add(path string) *Watch {
 	in := shared()
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	file := in.add(target, ownWrites|entryChanges|unix.IN_MOVE_SELF|unix.IN_ATTRIB)
+	file := in.add(target, ownWrites|entryChanges|unix.IN_MOVE_SELF)
 	if file == nil {
 		return unwatched()
 	}
-	// Only the folder hears which of a file's hard links was renamed. Without its watch, the rename of any counts.
-	folder, name := in.add(filepath.Dir(target), entryChanges), entryKey(filepath.Base(target))
-	if folder == nil {
-		return &Watch{&file.inodeCounts, &file.renames}
+	w := &Watch{inode: &file.inodeCounts}
+	for _, step := range stepsOf(path) {
+		// Only the folder hears which of a file's hard links was renamed. Without its watch, the rename of any counts.
+		folder, name := in.add(filepath.Dir(step), entryChanges), entryKey(filepath.Base(step))
+		if folder == nil {
+			w.names = append(w.names, &file.renames)
+			continue
+		}
+		if folder.entries[name] == nil {
+			folder.entries[name] = new(atomic.Uint64)
+		}
+		w.names = append(w.names, folder.entries[name])
 	}
-	if folder.entries[name] == nil {
-		folder.entries[name] = new(atomic.Uint64)
+	return w
+}
+
+// stepsOf returns each folder, symbolic link and file through which an absolute path leads.
+func stepsOf(path string) (steps []string) {
+	const maxSteps = 4096 // for links that have become a circle
+	at, names := "/", strings.Split(path, "/")
+	for len(names) > 0 && len(steps) < maxSteps {
+		next := filepath.Join(at, names[0])
+		steps, names = append(steps, next), names[1:]
+		if target, err := os.Readlink(next); err != nil {
+			at = next
+		} else if names = append(strings.Split(target, "/"), names...); filepath.IsAbs(target) {
+			at = "/"
+		}
 	}
-	return &Watch{&file.inodeCounts, folder.entries[name]}
+	return steps
 }
 
 // add asks for more kinds of report of a path. It returns nil if the kernel refuses.
@@ -75,20 +97,20 @@ func (in *instance) add(path string, kinds uint32) *inode {
 	}
 	if in.watches[int32(id)] == nil {
 		in.watches[int32(id)] = &inode{entries: map[string]*atomic.Uint64{}}
-		in.watches[int32(id)].complete.Store(isLocal(path))
+		in.watches[int32(id)].complete.Store(IsLocal(path))
 	}
 	return in.watches[int32(id)]
 }
 
-// isLocal reports whether a path is on a file system that is known to change only through this kernel's calls on it.
+// IsLocal reports whether a path is on a file system that is known to change only through this kernel's calls on it.
 // A network's does not, and nor does an overlay, whose layers can be written directly.
-func isLocal(path string) bool {
+func IsLocal(path string) bool {
 	var system unix.Statfs_t
 	if unix.Statfs(path, &system) != nil {
 		return false
 	}
 	switch uint32(system.Type) { //nolint:gosec // the magic numbers have 32 bits
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC:
 		return true
 	}
 	return false
@@ -142,8 +164,6 @@ func (in *instance) count(event unix.InotifyEvent, name string) {
 		w.writes.Add(1)
 	case event.Mask&unix.IN_MOVE_SELF != 0:
 		w.renames.Add(1)
-	case event.Mask&unix.IN_ATTRIB != 0:
-		w.attributes.Add(1)
 	}
 }
 
