@@ -141,7 +141,7 @@ func (x *request) Head(head lean.Head, pushed bool) {
 	if string(head.Get("Content-Type")) == joint.ContentType {
 		x.viewToCome, ageField = true, joint.AgeField
 	}
-	x.offer = call.Offer{Pushed: pushed, Age: call.ParseAge(string(head.Get(ageField)))}
+	x.offer = call.Offer{Pushed: pushed, Age: call.ParseAge(string(head.Get(ageField))), Short: len(head.Get(refusal.ShortageField)) > 0}
 	if head.Status != http.StatusOK {
 		x.refusal = &http.Response{StatusCode: head.Status, Header: head.Header()}
 		return

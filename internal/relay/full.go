@@ -2,16 +2,27 @@ package relay
 
 import "larchmere.example/blindlot/internal/server/hop"
 
-// full returns the share of the nodes, or of the ledger, that is full, by the word of the most hopeful gateway that is in use.
-func (gs *gateways) full() float64 {
-	least, heard := float64(hop.LongFull), false
+// fullness goes by the word of the most hopeful gateway that is in use. It returns the share that is full of the pool
+// with most room, or of the ledger, and whether any pool is short of nodes.
+func (gs *gateways) fullness() (share float64, short bool) {
+	share, short, heard := hop.LongFull, true, false
 	for _, g := range gs.all {
 		if l := g.lanes[1].Load(); g.standing(l) != unusable {
-			least, heard = min(least, hop.Fullness(l.fullness.Load()).Share()), true
+			share, short, heard = min(share, hop.Fullness(l.fullness.Load()).Share()), short && l.has(hop.ShortPool), true
 		}
 	}
 	if !heard {
-		return 0
+		return 0, false
 	}
-	return least
+	return share, short
+}
+
+func (r *relay) full() float64 {
+	share, _ := r.gateways.Load().fullness()
+	return share
+}
+
+func (r *relay) short() bool {
+	_, short := r.gateways.Load().fullness()
+	return short
 }

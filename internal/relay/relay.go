@@ -133,7 +133,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	r.resent = r.outcomes.Of("resent")
 	r.gateways.Store(newGateways(cfg))
 	r.gate = admit.New(env, r.queueing.look)
-	r.gate.Full = func() float64 { return r.gateways.Load().full() }
+	r.gate.Full = r.full
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
@@ -142,6 +142,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return err
 	}
 	server.MaxSessions = debug.SetMemoryLimit(-1) / memoryPerSession
+	server.Short = r.short
 	r.gate.Lag = server.Lag
 	server.SetHost(cfg.host())
 	server.Observe(env)

@@ -7,25 +7,27 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 )
 
 // censusLife is how long a census is kept while nothing is known to have changed.
 const censusLife = time.Second
 
-// A census counts the listed seats.
-type census struct{ listed, reached, serving, full int }
+// A census counts one pool's seats. All counts but known are of those that the manifest lists.
+type census struct{ known, listed, reached, serving, full int }
 
 // A censusCache spares a gateway from reading thousands of links many times a second.
 type censusCache struct {
 	outdated atomic.Bool // a seat, its node or its link has changed
 
 	mu    sync.Mutex
-	last  census
+	last  [pool.Most]census
 	until time.Time
 }
 
-func (s *seats) census() census {
+// census returns one for each place that a pool may have.
+func (s *seats) census() [pool.Most]census {
 	c := &s.counted
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -35,17 +37,17 @@ func (s *seats) census() census {
 	if !c.outdated.Swap(false) && steady && now.Before(c.until) {
 		return c.last
 	}
-	if c.last, c.until = (census{}), now; steady {
+	if c.last, c.until = ([pool.Most]census{}), now; steady {
 		c.until = now.Add(censusLife)
 	}
 	for _, seat := range *s.table.Load() {
-		c.last.add(seat)
+		c.last[s.region.placeOf(seat.number)].add(seat)
 	}
 	return c.last
 }
 
 func (c *census) add(s *seat) {
-	if !s.listed.Load() {
+	if c.known++; !s.listed.Load() {
 		return
 	}
 	c.listed++
@@ -60,19 +62,14 @@ func (c *census) add(s *seat) {
 	}
 }
 
-// full returns the share of the nodes in service that refuse new questions, or hop.LongFull in a lasting cold start. It must be called often.
-func (s *seats) full() float64 {
-	c := s.census()
-	if s.coldStart.observe(c, time.Now()) {
-		return hop.LongFull
-	}
-	return float64(c.full) / float64(max(c.serving, 1))
-}
-
 // inReach fails while the gateway hears from under half of the listed seats. Relays then prefer any other
 // gateway, but still use this one if all are alike, as they are just after most of the fleet has died.
 func (s *seats) inReach() error {
-	if c := s.census(); 2*c.reached < c.listed {
+	var c census
+	for _, each := range s.census() {
+		c.reached, c.listed = c.reached+each.reached, c.listed+each.listed
+	}
+	if 2*c.reached < c.listed {
 		return fmt.Errorf("the gateway reaches %d of the %d listed seats", c.reached, c.listed)
 	}
 	return nil

@@ -28,6 +28,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	keyring "larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/admit"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mirror"
@@ -62,7 +63,8 @@ type gateway struct {
 	*router
 	relays link.Group
 
-	draining atomic.Bool
+	coldStarts bool
+	draining   atomic.Bool
 }
 
 // Run serves until ctx ends, and then finishes the open requests.
@@ -90,15 +92,14 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return err
 	}
 	defer port.socket.Close()
-	g := new(gateway)
+	g := &gateway{coldStarts: !cfg.NodesOnDemand}
 	if g.router, err = newRouter(held, newSeats(id, log, port, env), spender, env); err != nil {
 		return err
 	}
-	g.seats.coldStart.never = cfg.NodesOnDemand
 	g.seats.region.home = spender.Home()
 	g.relays.State = func() []byte {
 		reach := g.reach()
-		return []byte{byte(g.fitness(reach)), byte(hop.FullnessOf(max(g.seats.full(), g.ledger.Full()))), byte(reach)}
+		return []byte{byte(g.fitness(reach)), byte(g.seats.pools.least.Load()), byte(reach)}
 	}
 	env.Needs("nodes", g.seats.inReach)
 	env.Ready("gateway", g.health)
@@ -164,7 +165,7 @@ var relayPatience = link.Patience{
 }
 
 const (
-	fitnessPoll = 50 * time.Millisecond
+	fitnessPoll = admit.Tick
 	// behindAfter is the time out of touch with the log that makes a gateway hop.Behind.
 	behindAfter = 3 * time.Second
 )
@@ -174,6 +175,7 @@ func (g *gateway) announce(ctx context.Context) {
 	ticker := periodic.NewTicker(ctx, fitnessPoll)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
+		g.seats.judgePools(g.ledger.Full(), g.coldStarts)
 		g.relays.SampleBacklog()
 		g.relays.Announce()
 		<-ticker.C
@@ -184,6 +186,9 @@ func (g *gateway) reach() hop.Reach {
 	reach := g.seats.reach()
 	if keys := g.keys.current(); keys != nil && !g.ledger.Covers(keys.manifest) {
 		reach |= hop.FewShards
+	}
+	if g.seats.pools.short.Load() {
+		reach |= hop.ShortPool
 	}
 	if g.relays.Backlogged() {
 		reach |= hop.Backlogged

@@ -40,6 +40,8 @@ func (q *request) judge() {
 		act, needs = startPart, envelope.PartHeaderSize
 	case exchange.LogSizePath:
 		act = serveLogSize
+	case exchange.RoomPath:
+		act, needs = serveRoom, 2
 	}
 	switch {
 	case strings.EqualFold(head.Header.Get("expect"), "100-continue"):
@@ -84,7 +86,7 @@ func serveBundle(q *request, content []byte) error {
 	case err == nil && n.Serving:
 		q.reply(n.bundleReply)
 		q.loop().bundles.Inc()
-	case q.loop().seats.coldStart.underWay.Load():
+	case q.loop().seats.poolOf(number).coldStart.underWay.Load():
 		q.reply(coldStartReply)
 		q.loop().outcomes.Refused(errSeatDown)
 	default:

@@ -45,7 +45,7 @@ type seats struct {
 	settled   atomic.Bool   // each seat that was live at the start has been tried
 	running   sync.WaitGroup
 	counted   censusCache
-	coldStart coldStart
+	pools     pools
 
 	// Only follow uses these.
 	region   region

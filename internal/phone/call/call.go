@@ -234,6 +234,7 @@ func (c *Call) facts(now Time) question.Facts {
 		Trip:         c.driver.Trip(),
 		NoAcks:       within(stockLasts, d.routes.missedAck, now),
 		Strained:     within(strainLasts, d.routes.overloaded, now),
+		Short:        within(admissionLasts, d.routes.short, now) && snap.drawable != nil && c.lot(snap).from != nil,
 		Waiting:      d.backingOff,
 	}
 	f.View.Cosigned -= min(d.clock.lead(now), 0)

@@ -19,8 +19,6 @@ const (
 	strainLasts = 30 * time.Second
 	// For admissionLasts, each new draw needs a view of its own, so that relays can refuse it before it is made.
 	admissionLasts = 5 * time.Second
-	// A device with manyAsking questions in flight asks often enough to raise the steering alarm in one burst.
-	manyAsking = 2
 )
 
 // A Device is what a phone's calls share in memory while its app runs. What must outlive that is in its device.State.
@@ -86,7 +84,7 @@ type routes struct {
 	stock      map[string]time.Time // when a relay last showed that it is not Blindlot's
 	missedAck  time.Time
 	overloaded time.Time
-	nodesBusy  time.Time // when a question last found a node busy at a second or later attempt
+	short      time.Time // when a server last told of a shortage, or a question found a node busy at a second or later attempt
 }
 
 func within(d time.Duration, at time.Time, now Time) bool {

@@ -66,9 +66,7 @@ func linkFault(err error, unsent bool, now time.Time) question.Fault {
 		f.Reset = true
 		return f
 	case isRefused:
-		f := fault(question.Overloaded, Busy, &problem.Error{Code: problem.Overloaded})
-		f.RetryAfter = time.Duration(wait) * time.Second
-		return f
+		return overloadFault(time.Duration(wait) * time.Second)
 	case isUnverified:
 		words = "the server's certificate is not trusted: perhaps a captive portal"
 	case isUnknownName:
@@ -77,6 +75,13 @@ func linkFault(err error, unsent bool, now time.Time) question.Fault {
 		words += ": " + errno.Error()
 	}
 	return fault(question.Offline, Offline, veiled{words, err})
+}
+
+// overloadFault is a server's word that it has no room, and that the device should stay away for so long.
+func overloadFault(wait time.Duration) question.Fault {
+	f := fault(question.Overloaded, Busy, &problem.Error{Code: problem.Overloaded})
+	f.RetryAfter = wait
+	return f
 }
 
 // relayFault judges a reply from outside the encapsulation, where nobody knows the seat or the token.
@@ -92,9 +97,7 @@ func outerFault(resp *http.Response, p *problem.Error) question.Fault {
 	wait, asked := refusal.Wait(resp)
 	switch {
 	case asked || p.Code == problem.Overloaded || resp.StatusCode == http.StatusTooManyRequests:
-		f := fault(question.Overloaded, Busy, &problem.Error{Code: problem.Overloaded})
-		f.RetryAfter = wait
-		return f
+		return overloadFault(wait)
 	case p.Code == problem.UnknownGatewayKey:
 		return fault(question.OldView, Unavailable, p)
 	default:

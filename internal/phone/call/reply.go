@@ -114,6 +114,9 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 	if r.Need == question.Opinion && (result.refused || result.Fault == nil && !c.vouches(result.Content)) {
 		result.Fault = new(PathFault(errors.New("the gateway does not vouch for the view")))
 	}
+	if r.Need == question.Room {
+		result.Fault = c.roomFault(now, result)
+	}
 	if result.Fault != nil {
 		if r.Need == question.ViewOnly && result.Fault.Cause == question.Overloaded {
 			d.sharing.refused(now, r, *result.Fault)
@@ -130,6 +133,18 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 		c.prepared.work.stored = true
 	}
 	c.machine.Replied(now.Steady, r.ID, result.Content)
+}
+
+// roomFault judges the end of a request for room. A gateway that will not say leaves that to the nodes.
+func (c *Call) roomFault(now Time, result Result) *question.Fault {
+	switch {
+	case result.refused:
+		return nil
+	case result.Fault != nil || result.Content[0] == 0:
+		return result.Fault
+	}
+	c.device.routes.short = now.Wall
+	return new(overloadFault(time.Duration(result.Content[0]) * time.Second))
 }
 
 // vouches reports whether a gateway's reply says that it has seen no more of the log than the call.

@@ -220,6 +220,11 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send) *question.F
 	switch s.Need {
 	case question.Opinion:
 		x.Mode, x.Inner = encap.Plain, wholeRequest(exchange.LogSizeRequest())
+	case question.Room:
+		if snap.drawable == nil || c.lot(snap).from == nil {
+			return &question.Fault{Cause: question.Outdated}
+		}
+		x.Mode, x.Inner = encap.Plain, wholeRequest(exchange.RoomRequest(snap.drawable.Pools().Index(c.lot(snap).from.Pool().Name)))
 	case question.Bundle:
 		x.Mode = encap.Plain
 	default:
@@ -342,7 +347,7 @@ func (c *Call) fail(now Time, id question.ID, fault question.Fault) {
 		c.device.routes.noteOverload(now, now.Wall)
 	}
 	if fault.Cause == question.Busy && c.machine.Attempts() > 1 {
-		c.device.routes.nodesBusy = now.Wall
+		c.device.routes.short = now.Wall
 	}
 	if fault.Cause != question.Offline && fault.Cause != question.Outdated && id != 0 {
 		c.requests.reached = true

@@ -56,7 +56,6 @@ type Heard struct {
 func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, heard []Heard) (*Call, *Update) {
 	body, asked := q.Request.Body, now
 	spec.Size, spec.PartSize, spec.Admission = len(body), min(len(body), envelope.MaxPart), d.NeedsAdmission(now)
-	spec.Behind = d.asking >= manyAsking && within(admissionLasts, d.routes.nodesBusy, now)
 	c := d.Begin(now, driver, spec)
 	c.question = q
 	c.prepared.span = body[:spec.PartSize]

@@ -19,6 +19,7 @@ import (
 type Offer struct {
 	Data   []byte
 	Pushed bool          // the server had not seen the request, and so not the device's checkpoint
+	Short  bool          // the server says that some pool is short of nodes
 	Age    time.Duration // since the server heard from the log, by its own account
 	Date   time.Time     // the server's clock, or zero
 }
@@ -97,6 +98,9 @@ func (c *Call) viewed(now Time, r *Request, o Offer) {
 	c.requests.reached = true
 	if r.ViewPriority == refusal.Begun {
 		c.device.routes.noteOverload(now, now.Wall) // Relays may still be refusing new questions, which must not draw from this view.
+	}
+	if o.Short {
+		c.device.routes.short = now.Wall
 	}
 	if !o.Date.IsZero() {
 		put(&c.views.clockLeads, question.Host(r.Server), now.Wall.Sub(o.Date))

@@ -158,6 +158,7 @@ func (x *fetch) getView(ctx context.Context) call.Result {
 func (x *fetch) offer(resp *http.Response, data []byte) {
 	date, _ := http.ParseTime(resp.Header.Get("Date")) // None gives no opinion of the clock.
 	x.offered = &call.Offer{Data: data, Pushed: transport.Pushed(resp), Age: call.ParseAge(resp.Header.Get("Age")), Date: date}
+	x.offered.Short = resp.Header.Get(refusal.ShortageField) != ""
 }
 
 // pass hands chunks on to the run, with the view if that has not gone yet.

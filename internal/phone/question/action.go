@@ -61,6 +61,7 @@ const (
 	Message // to start or resume the answer
 	Issuer  // for tokens or their keys, which goes to an issuer in place of a relay
 	Opinion // a gateway's word that the log is no longer than the view, which fails if it is
+	Room    // a gateway's word that the question's pool has room, which fails as Overloaded if it has none
 )
 
 // Send asks to start a request. Report Sent at once. Later report Dialed for a new TCP connection, Heard for each sign of life,

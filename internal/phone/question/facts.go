@@ -31,9 +31,6 @@ type Call struct {
 	NewView bool
 	// Admission asks for the same before a draw, so that overloaded relays can refuse a question that has no seat yet.
 	Admission bool
-	// Behind says that others of the device's questions are waiting for busy nodes. This one then needs Admission too,
-	// and lets relays keep it from its draw during a shortage. At a seat, its failure would count toward the steering alarm.
-	Behind bool
 	// Jitter returns a random duration from 0 to d.
 	Jitter func(d time.Duration) time.Duration
 }
@@ -58,6 +55,9 @@ type Facts struct {
 	NoAcks bool
 	// Strained says that a server has recently refused this device for overload.
 	Strained bool
+	// Short says that some pool may be short of nodes. A question then asks a gateway for room before it draws,
+	// since at a full seat it would spend redraws, and its failure would count toward the steering alarm.
+	Short bool
 	// Waiting is the number of the device's other questions that are backing off.
 	Waiting int
 }

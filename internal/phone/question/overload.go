@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/refusal"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // This file holds what a question does when servers say that they have no room.
@@ -60,8 +61,12 @@ func (m *Machine) stayAway(now time.Time, f Facts, wait time.Duration, fault Fau
 	}
 	room := m.limit().Sub(now) - admitBy
 	if n := m.backOff.overloads - 2; n >= 0 && (!letIn || hopeless) {
-		// Not every server can say how long to wait, so the least wait doubles while there is time for that.
-		asked = max(asked, time.Second, min(time.Second<<min(n, 8), maxLeastWait, room/4))
+		// Not every server can say how long to wait, so the least wait doubles.
+		least := min(time.Second<<min(n, 8), maxLeastWait)
+		if now.Sub(m.backOff.progress) > 2*maxLeastWait {
+			least = max(min(least, room/4), time.Second) // It has waited long for its turn, and so uses all of its time.
+		}
+		asked = max(asked, least)
 	}
 	switch {
 	case !letIn && m.backOff.overloads > 1 && hopeless:
@@ -96,17 +101,33 @@ func (m *Machine) priorities() (connection, view refusal.Priority) {
 		return refusal.Begun, refusal.Spare
 	case m.letIn():
 		return refusal.Begun, refusal.Begun
+	case m.call.Goal == Refresh:
+		return refusal.Spare, refusal.Unstated // It needs no node.
 	case m.call.Goal != Answer:
 		return refusal.Spare, refusal.Spare
-	case m.backOff.overloads > 1 || m.call.Behind:
+	case m.backOff.overloads > 1:
 		return refusal.Waiting, refusal.Waiting
 	default:
 		return refusal.New, refusal.New
 	}
 }
 
-// letIn reports whether the question is past the relays' admission. One that drew ahead is still at the door.
-func (m *Machine) letIn() bool { return m.seated && !m.ahead }
+// letIn reports whether the question is past the servers' admission. One that drew ahead is still at the door.
+func (m *Machine) letIn() bool { return m.room == granted || m.room == unasked && m.seated && !m.ahead }
+
+// A roomState says how far a question has come with asking a gateway for room in its pool.
+type roomState uint8
+
+const (
+	unasked roomState = iota
+	asking
+	granted // a gateway has said that there is room, or the question has gone on without asking
+)
+
+// wantsRoom reports whether the question must ask for room now. Only a recent view shows its pool.
+func (m *Machine) wantsRoom(f Facts) bool {
+	return m.room != granted && f.Short && m.recent(f, timing.DrawAge) && f.View.Gateway
+}
 
 // acknowledged reports whether a relay has given a sign for any open request, and so may yet let the question in.
 func (rs *requests) acknowledged() bool {

@@ -19,9 +19,9 @@ func TestARequestsPriorityRisesWithWhatItsRefusalWouldCost(t *testing.T) {
 		begin func(*world)
 		want  []priorities // of each request, when all are refused
 	}{
-		"a refresh":              {func(w *world) { w.call.Goal = Refresh }, []priorities{spare, spare}},
+		"a refresh":              {func(w *world) { w.call.Goal = Refresh }, []priorities{{refusal.Spare, refusal.Unstated}}},
+		"a preparation":          {func(w *world) { w.call.Goal = Prepare }, []priorities{spare, spare}},
 		"a new question":         {func(*world) {}, []priorities{fresh, fresh, waiting, waiting}},
-		"one behind busy seats":  {func(w *world) { w.call.Behind = true }, []priorities{waiting, waiting}},
 		"one that drew ahead":    {func(w *world) { w.Seated(Seating{Ahead: true}) }, []priorities{fresh, fresh, waiting}},
 		"a later turn of a chat": {func(w *world) { w.Seated(Seating{Later: true}) }, []priorities{{refusal.Begun, refusal.Spare}, begun, begun}},
 	} {

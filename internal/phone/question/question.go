@@ -39,6 +39,7 @@ type Machine struct {
 	poll     poll
 	noGuard  bool // a relay would not vouch for the view
 
+	room   roomState
 	seated bool
 	ahead  bool // it drew ahead of its view, which has yet to come
 	later  bool // the question is a later turn, and still at its conversation's seat
@@ -118,7 +119,7 @@ func New(call Call, now time.Time) *Machine {
 	if call.MaxAttempts == 0 {
 		call.MaxAttempts = defaultAttempts
 	}
-	m := &Machine{call: call, wantView: call.NewView || call.Admission || call.Behind}
+	m := &Machine{call: call, wantView: call.NewView || call.Admission}
 	m.backOff.progress = now
 	return m
 }
@@ -173,6 +174,9 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 		return m.planRefresh(now, f)
 	case m.issuerFirst(f):
 		return m.planIssuer(now, f)
+	case m.wantsRoom(f):
+		m.room = asking
+		return m.need(now, f, Send{Need: Room})
 	case !m.seated:
 		return m.planDraw(now, f)
 	case m.seat.leaving || f.View.Bars:

@@ -43,7 +43,9 @@ func (m *Machine) Seated(s Seating) {
 	m.call.PartSize = cmp.Or(s.PartSize, m.call.PartSize)
 	m.seated = true
 	m.later = s.Later
-	m.ahead = s.Ahead
+	if m.ahead = s.Ahead; !s.Ahead {
+		m.room = granted
+	}
 	m.seat = seat{bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
 	m.seat.history.sizes = s.History
 }
@@ -86,7 +88,7 @@ func (m *Machine) Sealed() {
 	if !m.seat.sealed {
 		m.attempts++
 	}
-	m.seat.sealed = true
+	m.seat.sealed, m.room = true, granted
 	m.seat.checked = true
 	// A bundle that was refused before this one no longer shortens the wait, or explains a failure.
 	m.backOff.disprove(Seat)
@@ -199,6 +201,8 @@ func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 	switch r.need {
 	case Issuer:
 		m.finish(nil)
+	case Room:
+		m.room = granted
 	case Bundle:
 		m.takeBundle(bundle)
 		m.seat.misses = 0

@@ -69,6 +69,7 @@ func (openGate) Handshake(netip.Addr, refusal.Priority, time.Duration) (paid boo
 }
 func (openGate) Connection(func() time.Duration) (paid, ok bool)              { return false, true }
 func (openGate) Admit(netip.Addr, refusal.Priority, bool) (wait int, ok bool) { return 0, true }
+func (openGate) Read(netip.Addr, refusal.Priority, bool) (wait int, ok bool)  { return 0, true }
 func (openGate) Step(netip.Addr) (wait int, ok bool)                          { return 0, true }
 
 var big = bytes.Repeat([]byte("0123456789"), 300_000)

@@ -53,6 +53,7 @@ func (w *viewFirst) Write(p []byte) (int, error) {
 	if ok {
 		w.Header().Set("Content-Type", joint.ContentType)
 		w.Header().Set(joint.AgeField, age)
+		w.server.tellShortage(w.Header())
 		if _, err := w.ResponseWriter.Write(joint.AppendView(nil, view)); err != nil {
 			return 0, err
 		}

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -148,6 +149,9 @@ func (r *reply) sendNow(p []byte, last bool) {
 		p = both.B
 		buf.B = appendField(buf.B, "Content-Type", joint.ContentType)
 		buf.B = appendField(buf.B, joint.AgeField, age)
+		if r.server.isShort() {
+			buf.B = appendField(buf.B, refusal.ShortageField, "1")
+		}
 	} else {
 		buf.B = appendField(buf.B, "Content-Type", r.mode.ResponseType())
 	}
@@ -313,6 +317,7 @@ func (r *reply) serve(h http.Handler, req *http.Request) (returned bool) {
 // serveNow is serve for a loop. It writes a refusal, or a view that is in memory, and reports false for what may have to wait.
 func (r *reply) serveNow(v verdict, req *http.Request) bool {
 	w := newResponseWriter(r)
+	r.server.tellShortage(w.Header())
 	switch {
 	case !v.other:
 		v.answer.ServeHTTP(w, req)

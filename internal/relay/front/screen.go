@@ -90,13 +90,30 @@ func (s *Server) admit(req *http.Request, from *phone) verdict {
 	case s.Origins.Preflight(req):
 		return verdict{answer: http.HandlerFunc(cors.Grant)}
 	case path == viewPath:
-		if wait, ok := s.Gate.Admit(from.source, from.priorityOf(req), from.paid.Swap(false)); !ok {
+		admit, priority := s.Gate.Admit, from.priorityOf(req)
+		if priority == refusal.Unstated && req != pushed {
+			admit = s.Gate.Read // Monitors and tools state none, and need the view most when the nodes are down.
+		}
+		if wait, ok := admit(from.source, priority, from.paid.Swap(false)); !ok {
 			return turnAway(wait)
 		}
 		from.viewed.Store(true)
-		return verdict{answer: s.Other, other: true}
+		return verdict{answer: http.HandlerFunc(s.serveView), other: true}
 	}
 	return s.step(from, verdict{answer: s.Other, other: true})
+}
+
+func (s *Server) serveView(w http.ResponseWriter, req *http.Request) {
+	s.tellShortage(w.Header())
+	s.Other.ServeHTTP(w, req)
+}
+
+func (s *Server) isShort() bool { return s.Short != nil && s.Short() }
+
+func (s *Server) tellShortage(h http.Header) {
+	if s.isShort() {
+		h.Set(refusal.ShortageField, "1")
+	}
 }
 
 // step returns v for a request that begins no question, unless its source is over its share.

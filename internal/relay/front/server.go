@@ -33,6 +33,8 @@ type Server struct {
 	Other http.Handler
 	Views Views
 	Gate  Gate
+	// Short, if set, reports whether some pool is short of nodes, which each view is to say.
+	Short func() bool
 	// Origins are those of the pages that may call it. Browsers come only by TCP.
 	Origins cors.Origins
 	// TCPOnly leaves the UDP port closed.
@@ -64,6 +66,7 @@ type Gate interface {
 	Handshake(source netip.Addr, p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool)
 	Connection(waited func() time.Duration) (paid, ok bool)
 	Admit(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool)
+	Read(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool)
 	Step(source netip.Addr) (wait int, ok bool)
 }
 

@@ -52,7 +52,7 @@ var ErrOverloaded = problem.New(problem.Overloaded, "the server has more work th
 
 // A Gate decides what one server takes on. It is safe for concurrent use.
 type Gate struct {
-	// Full, if it is set before Run, returns the share of the nodes, or of the ledger, that has no room for a question.
+	// Full, if it is set before Run, returns the share of the emptiest pool's nodes, or of the ledger, that has no room for a question.
 	Full func() float64
 	// Lag, if it is set before Run, returns how long datagrams wait for the QUIC loops, which the runtime does not see.
 	Lag func() time.Duration
@@ -295,7 +295,7 @@ func (g *Gate) connect(p refusal.Priority, stale bool) (paid bool, wait int, ok 
 	return ok, wait, ok
 }
 
-// Admit reports whether to take a request for a view or for tokens, and if not, for how many seconds its sender should stay away.
+// Admit reports whether to take a question's request for a view, and if not, for how many seconds its sender should stay away.
 // One that its connection has paid for is refused only in a shortage.
 func (g *Gate) Admit(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool) {
 	switch {
@@ -305,7 +305,13 @@ func (g *Gate) Admit(source netip.Addr, p refusal.Priority, paid bool) (wait int
 	case p == refusal.Waiting && g.shortage.holds():
 		g.draws.Inc()
 		return waitFor(g.shortage.tight.Load()), false
-	case paid || !g.rationing():
+	}
+	return g.Read(source, p, paid)
+}
+
+// Read is Admit for a request that needs no node, and so is refused only for want of CPU.
+func (g *Gate) Read(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool) {
+	if paid || !g.rationing() {
 		return g.request(p, paid)
 	}
 	p = g.shares.grant(source, p)

@@ -20,7 +20,8 @@ const (
 	// The others count as having had assumedPasses more, so that a few refusals of strangers say nothing against
 	// an address that nearly all phones share, such as a balancer's.
 	assumedPasses = 8
-	// A source is heavy if it makes one in heavyShare of all requests, and at least leastHeavy. No phone does, and few carriers' addresses.
+	// A source is heavy if it makes one in heavyShare of all requests, a quarter as many as the largest, and at least leastHeavy.
+	// No phone does, and few carriers' addresses.
 	heavyShare, leastHeavy = 32, 64
 )
 
@@ -49,6 +50,7 @@ type shares struct {
 	mu      sync.Mutex
 	all     account
 	buckets [shareBuckets]account
+	largest float64 // that any bucket has offered
 	ticks   int
 	// heavyClaims counts the passes of heavy sources with a priority above that of new work.
 	heavyClaims float64
@@ -74,6 +76,7 @@ func (s *shares) note(source netip.Addr, granted refusal.Priority, ok bool) {
 	passed := ok || granted == refusal.Begun && s.isHeavy(own)
 	own.add(passed)
 	s.all.add(passed)
+	s.largest = max(s.largest, own.offered)
 	if passed && granted > refusal.New && s.isHeavy(own) {
 		s.heavyClaims++
 	}
@@ -96,7 +99,7 @@ func (s *shares) grant(source netip.Addr, p refusal.Priority) refusal.Priority {
 }
 
 func (s *shares) isHeavy(a *account) bool {
-	return a.offered >= max(s.all.offered/heavyShare, leastHeavy)
+	return a.offered >= max(s.all.offered/heavyShare, s.largest/4, leastHeavy)
 }
 
 // exceeded reports whether more of a source's requests have lately passed than would have at the others' rate.
@@ -114,7 +117,7 @@ func (s *shares) step() {
 	}
 	if s.ticks%halvingTicks == 0 {
 		s.all.halve()
-		s.heavyClaims /= 2
+		s.heavyClaims, s.largest = s.heavyClaims/2, s.largest/2
 		for i := range s.buckets {
 			s.buckets[i].halve()
 		}

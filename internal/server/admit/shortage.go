@@ -61,3 +61,23 @@ func (s *shortage) refuses() bool { return s.engaged.Load() && s.holds() }
 // holds reports whether a question whose device has others waiting should wait before its draw. That begins at once,
 // since such a device could fail enough questions at their seats to raise its alarm before the shortage has lasted.
 func (s *shortage) holds() bool { return rand.Float64() < math.Float64frombits(s.share.Load()) }
+
+// Tick is how often a Pool must be stepped.
+const Tick = tick
+
+// A Pool is the shortage of one pool of nodes, as a gateway judges it. No relay may know a question's pool.
+type Pool struct{ shortage shortage }
+
+// Step ends a tick, in which the given share of the pool's nodes was full. Only one goroutine may call it.
+func (p *Pool) Step(full float64) { p.shortage.step(full) }
+
+// Short reports whether every question should ask for room before it draws. Until then, only devices that have met busy nodes do.
+func (p *Pool) Short() bool { return p.shortage.engaged.Load() }
+
+// Wait returns for how many seconds a question that asks for room should stay away, or 0 if it may draw.
+func (p *Pool) Wait() int {
+	if !p.shortage.holds() {
+		return 0
+	}
+	return waitFor(p.Short() || p.shortage.tight.Load())
+}

@@ -8,3 +8,6 @@ const LongestRoute = 600 * time.Millisecond
 
 // Backlogged is a gateway at which requests are waiting to be read.
 const Backlogged Reach = 1 << 7
+
+// ShortPool is one that sees some pool short of nodes. Relays then have phones ask a gateway for room before they draw.
+const ShortPool Reach = 1 << 6

@@ -1,9 +1,6 @@
 package link
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // When most peers are late together, the queue is in the watcher's own machine or network. Giving up on them would cut sound answers,
 // and the new dials and questions would lengthen that queue. journal/own-queue.md has the collapse that this caused.
@@ -31,8 +28,6 @@ type lagMeter struct {
 	// last and before are the latest surveys' results. One slow survey may only show a pause that is over.
 	last, before time.Duration
 	peak         time.Duration // the longest recent lag, which fades
-	// queued has last and before, each less the distance to the peers of its survey.
-	queued [2]time.Duration
 }
 
 type ping struct {
@@ -41,8 +36,6 @@ type ping struct {
 }
 
 func (m *lagMeter) lag() time.Duration { return min(m.last, m.before) }
-
-func (m *lagMeter) queue() time.Duration { return max(min(m.queued[0], m.queued[1]), 0) }
 
 // allowances return how much longer peers may take, by the surveys that have ended and by the open one too, since a queue
 // can grow faster than surveys end. Dead peers add nothing to the open one, and prompt ones end it.
@@ -59,7 +52,7 @@ func (m *lagMeter) tick(b *Batch, links map[*Link]*silence, tick time.Duration, 
 			m.age > longestSurvey:
 			*m = lagMeter{peak: m.peak}
 		case 5*answers >= promptFifths*len(m.pinged):
-			*m = lagMeter{last: m.age, before: m.last, peak: m.peak, queued: [2]time.Duration{m.age - m.distance(), m.queued[0]}}
+			*m = lagMeter{last: m.age, before: m.last, peak: m.peak}
 		}
 	}
 	m.age += tick
@@ -111,21 +104,6 @@ func (m *lagMeter) count(links map[*Link]*silence, age time.Duration) (answers, 
 	}
 	return answers, left
 }
-
-// distance returns how long the survey would take with no queue. A few peers cannot lengthen that by always answering late.
-func (m *lagMeter) distance() time.Duration {
-	distances := make([]time.Duration, 0, surveySize)
-	for _, p := range m.pinged {
-		p.link.mu.Lock()
-		distances = append(distances, p.link.echo.distance())
-		p.link.mu.Unlock()
-	}
-	slices.Sort(distances)
-	return distances[(promptFifths*len(distances)-1)/5]
-}
-
-// Queue returns the part of the Lag that the distance to the peers does not explain.
-func (w *Watcher) Queue() time.Duration { return time.Duration(w.queue.Load()) }
 
 // Lag returns how long most peers now take to answer, in whole ticks. It is 0 unless Patience.RollCall is set.
 func (w *Watcher) Lag() time.Duration { return time.Duration(w.lag.Load()) }

@@ -36,24 +36,3 @@ func TestOnePeerCannotKeepASurveyOpen(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyALastingDelayCountsAsDistance(t *testing.T) {
-	const ms = time.Millisecond
-	var e echo
-	now := time.Unix(1, 0)
-	for _, stretch := range []struct{ trip, lasts, want time.Duration }{
-		{0, 7 * time.Minute, 0},
-		{300 * ms, 4 * time.Minute, 0},
-		{300 * ms, 7 * time.Minute, 300 * ms},
-		{time.Second, time.Hour, maxDistance},
-		{2 * ms, time.Second, 2 * ms},
-	} {
-		for range stretch.lasts / time.Second {
-			now = now.Add(time.Second)
-			e.note(stretch.trip, now)
-		}
-		if got := e.distance().Round(ms); got != stretch.want {
-			t.Errorf("after %v of trips of %v the distance is %v, want %v", stretch.lasts, stretch.trip, got, stretch.want)
-		}
-	}
-}

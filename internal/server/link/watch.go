@@ -88,7 +88,7 @@ type Watcher struct {
 	callIn  time.Duration
 	meter   lagMeter
 
-	lag, queue         atomic.Int64
+	lag                atomic.Int64
 	cutOff, anyOverdue atomic.Bool
 }
 
@@ -197,7 +197,6 @@ func (w *Watcher) tick(late time.Duration) {
 	if p.RollCall > 0 {
 		w.meter.tick(&b, w.links, p.Tick, sampledLate > 0)
 		w.lag.Store(int64(w.meter.lag()))
-		w.queue.Store(int64(w.meter.queue()))
 	}
 	w.callDue = (w.callDue || probesLate) && w.Lag() == 0
 	w.callRoll(&b)

@@ -154,6 +154,11 @@ func (r *Relay) Admit(source netip.Addr, _ refusal.Priority, _ bool) (wait int, 
 	return 7, !r.Busy.Load()
 }
 
+// Read implements front.Gate.
+func (r *Relay) Read(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool) {
+	return r.Admit(source, p, paid)
+}
+
 // Step implements front.Gate.
 func (r *Relay) Step(netip.Addr) (wait int, ok bool) { return 7, !r.OverShare.Load() }
 

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	maxPools  = 32
+	// Most is how many pools a fleet may have.
+	Most      = 32
 	maxModels = 16
 )
 
@@ -64,11 +65,11 @@ func TableOf(a *manifest.Approval) (Table, error) {
 
 // Validate reports why the app team must not sign t with the approval a.
 func (t Table) Validate(a *manifest.Approval) error {
-	if len(t.Pools) == 0 || len(t.Pools) > maxPools {
-		return fmt.Errorf("a fleet has from 1 to %d pools", maxPools)
+	if len(t.Pools) == 0 || len(t.Pools) > Most {
+		return fmt.Errorf("a fleet has from 1 to %d pools", Most)
 	}
-	if len(t.Zones) > maxPools {
-		return fmt.Errorf("shifts are spread over at most %d zones", maxPools)
+	if len(t.Zones) > Most {
+		return fmt.Errorf("shifts are spread over at most %d zones", Most)
 	}
 	if first := t.Pools[0]; first.Roster != a.Roster || !slices.Equal(first.Releases, a.Releases) {
 		return fmt.Errorf("the first pool, %q, must have the approval's own roster and releases", first.Name)
@@ -174,7 +175,7 @@ func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
 			t.tags[*name] = tag
 			return ok
 		}) &&
-		s.ReadUint8(&count) && count <= maxPools
+		s.ReadUint8(&count) && count <= Most
 	if !ok {
 		return Table{}, errMalformed
 	}

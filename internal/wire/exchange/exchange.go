@@ -27,6 +27,8 @@ const (
 	PartPath = "/v2/part"
 	// LogSizePath asks how much of the log the gateway has seen.
 	LogSizePath = "/v2/log-size"
+	// RoomPath asks whether a pool has room for a new question. The reply is one byte: the seconds to stay away, or 0.
+	RoomPath = "/v2/room"
 )
 
 // BundleType is the media type of a seat's bundle. With status 200 it answers a
@@ -74,6 +76,9 @@ func ParseLogSize(content []byte) (uint64, error) {
 	}
 	return binary.BigEndian.Uint64(content), nil
 }
+
+// RoomRequest returns the whole request for room in the pool at that place of the approval.
+func RoomRequest(place int) []byte { return post(RoomPath).Append(nil, []byte{byte(place)}) }
 
 // AskRequest returns the head of a question. Its content is an envelope.
 func AskRequest(t token.Token) *bhttp.Request {

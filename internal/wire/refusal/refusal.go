@@ -12,6 +12,9 @@ import (
 // MaxWait is the longest wait, in seconds, that a server can ask for. A question that has no seat yet takes it as "give up".
 const MaxWait = 31
 
+// ShortageField comes with a view, and says that some pool is short of nodes. A question then asks a gateway for room before it draws.
+const ShortageField = "Blindlot-Shortage"
+
 // A Handshake is a relay's refusal of a QUIC connection for overload, with its wait in seconds. It travels as the reason phrase
 // of a CONNECTION_REFUSED, which anyone on the path could forge. A phone does not then try TCP, as it does after any other phrase.
 type Handshake int

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -186,9 +187,9 @@ func TestADeadSeatAndAStaleKeyCostNoToken(t *testing.T) {
 		p := f.phone(t, "stock")
 		old, tok := p.recipient(), world.Mint()
 		<-f.node.Stop()
-		f.Eventually("the seat was reported dead", func() bool {
+		f.Eventually("the seat's pool was reported down", func() bool {
 			_, err := p.send(exchange.BundleRequest(0))
-			return errors.Is(err, problem.SeatUnavailable)
+			return errors.Is(err, problem.Unavailable) && strings.Contains(err.Error(), "pool is down")
 		})
 		_, err := p.ask(old, tok, nil)
 		refused(t, err, problem.SeatUnavailable, true)

@@ -19,12 +19,15 @@ func TestAFleetThatStaysFullIsRefusedAtTheView(t *testing.T) {
 			return a.Finish(q.Body)
 		})
 		p := f.phone(t, "http1")
-		viewRefused := func() bool {
-			resp := must(p.transport.RoundTrip(must(http.NewRequestWithContext(t.Context(), http.MethodGet, p.url+"/v1/view", nil))))
+		refuses := func(priority turnaway.Priority) bool {
+			req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, p.url+"/v1/view", nil))
+			req.Header.Set(turnaway.PriorityField, priority.String())
+			resp := must(p.transport.RoundTrip(req))
 			defer resp.Body.Close()
 			wait, _ := turnaway.Wait(resp)
 			return wait.Seconds() == turnaway.MaxWait
 		}
+		viewRefused := func() bool { return refuses(turnaway.New) }
 		to := p.recipient()
 		var group sync.WaitGroup
 		defer group.Wait()
@@ -34,6 +37,9 @@ func TestAFleetThatStaysFullIsRefusedAtTheView(t *testing.T) {
 			group.Go(func() { p.echoes(to, world.Mint()) })
 		}
 		f.Eventually("the relay refused views", viewRefused)
+		if refuses(turnaway.Unstated) {
+			t.Error("a monitor or an operator's tool gets no view")
+		}
 		free()
 		f.Eventually("the relay served views again", func() bool { return !viewRefused() })
 	})

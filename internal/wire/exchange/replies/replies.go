@@ -24,6 +24,11 @@ func LogSize(size uint64) []byte {
 	return exchange.Reply(http.StatusOK, "application/octet-stream", false, binary.BigEndian.AppendUint64(nil, size))
 }
 
+// Room returns the whole reply to exchange.RoomRequest.
+func Room(seconds int) []byte {
+	return exchange.Reply(http.StatusOK, "application/octet-stream", false, []byte{byte(seconds)})
+}
+
 // Part returns the whole reply to a part that its node has stored.
 func Part() []byte { return exchange.Reply(http.StatusOK, "application/octet-stream", false, nil) }
 

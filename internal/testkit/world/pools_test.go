@@ -1,0 +1,125 @@
+package world_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
+)
+
+// inTwoPools plays a story with a pool "large" of so many seats, and a pool "small" of one. Each answers to its name.
+func inTwoPools(t *testing.T, large int, story func(*testing.T, *world.World)) {
+	world.Simulate(t, world.Config{Relays: 2, Gateways: 2, Seats: large + 1, Node: `{"slots": 1, "queue": 2}`}, func(t *testing.T, w *world.World) {
+		w.Root.MinLiveSeats = 1
+		w.Log.Update(func(m *manifest.Manifest) {
+			first := manifest.FirstSeats(large)
+			w.ApprovePools(m, pool.Table{Pools: pool.List{
+				{Name: "large", Models: []string{"large"}, Roster: first, Releases: m.Releases, LeastLive: 1},
+				{Name: "small", Models: []string{"small"}, Roster: manifest.NewRoster(attest.Seat(large)), Releases: m.Releases, LeastLive: 1},
+			}})
+		})
+		time.Sleep(2 * time.Second)
+		story(t, w)
+	})
+}
+
+func askPool(t *testing.T, c *blindlot.Client, model string) (took time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	began := time.Now()
+	_, err = c.Ask(blindlot.WithModel(ctx, model), fmt.Append(nil, began))
+	return time.Since(began), err
+}
+
+// wantOnlyTheLargeRefused has a new phone ask both pools.
+func wantOnlyTheLargeRefused(t *testing.T, w *world.World) {
+	c := newClientOn(t, w, "newcomer")
+	for range 10 {
+		if took, err := askPool(t, c, "large"); blindlot.CodeOf(err) != blindlot.Busy || took > 2*time.Second {
+			t.Fatalf("the large pool's question ended after %v with %v", took, err)
+		}
+		time.Sleep(time.Second / 4)
+		if _, err := askPool(t, c, "small"); err != nil {
+			t.Fatalf("the small pool's question: %v", err)
+		}
+	}
+	if status, err := c.Status(); err != nil || status.Redraws != 4 {
+		t.Errorf("%d redraws are left: %v", status.Redraws, err)
+	}
+}
+
+func TestAFullPoolRefusesOnlyItsOwnQuestionsAndBeforeTheirDraws(t *testing.T) {
+	inTwoPools(t, 3, func(t *testing.T, w *world.World) {
+		w.AnswerWith(func(ctx context.Context, seat attest.Seat, q *node.Question, a node.Answer) error {
+			if seat < 3 {
+				return errors.Join(sleep.For(ctx, 25*time.Second), a.Finish(q.Body))
+			}
+			return a.Finish(q.Body)
+		})
+		var crowd sync.WaitGroup
+		ctx, leave := context.WithCancel(t.Context())
+		for i := range 12 {
+			c := newClientOn(t, w, fmt.Sprint("phone", i))
+			for j := range 3 {
+				crowd.Go(func() { c.Ask(ctx, fmt.Append(nil, j)) })
+			}
+		}
+		time.Sleep(14 * time.Second)
+		wantOnlyTheLargeRefused(t, w)
+		leave()
+		crowd.Wait()
+	})
+}
+
+func TestADeadPoolRefusesOnlyItsOwnQuestionsAndBeforeTheirDraws(t *testing.T) {
+	inTwoPools(t, 8, func(t *testing.T, w *world.World) {
+		regular := newClient(t, w)
+		if _, err := askPool(t, regular, "large"); err != nil {
+			t.Fatal(err)
+		}
+		for seat := range attest.Seat(8) {
+			w.Node(seat).Crash()
+		}
+		time.Sleep(12 * time.Second)
+		if took, err := askPool(t, regular, "large"); blindlot.CodeOf(err) != blindlot.Busy || took > 2*time.Second {
+			t.Errorf("a question that drew ahead ended after %v with %v", took, err)
+		}
+		wantOnlyTheLargeRefused(t, w)
+	})
+}
+
+func TestASmallDeadPoolCostsNoRedraw(t *testing.T) {
+	inTwoPools(t, 3, func(t *testing.T, w *world.World) {
+		for seat := range attest.Seat(3) {
+			w.Node(seat).Crash()
+		}
+		time.Sleep(time.Second)
+		c := newClient(t, w)
+		_, err := askPool(t, c, "large")
+		if status, _ := c.Status(); blindlot.CodeOf(err) != blindlot.Unavailable || status.Redraws != 4 {
+			t.Errorf("%d redraws are left, after %v", status.Redraws, err)
+		}
+	})
+}
+
+func TestRefreshWorksWithEveryNodeDown(t *testing.T) {
+	world.Simulate(t, world.Config{Relays: 2, Gateways: 2, Seats: 8}, func(t *testing.T, w *world.World) {
+		for _, n := range w.Nodes() {
+			n.Crash()
+		}
+		time.Sleep(15 * time.Second)
+		if err := newClient(t, w).Refresh(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+}
