@@ -40,7 +40,9 @@ func TestAnAnswerAtASeatThatLeftItsRosterIsResumedInItsRegion(t *testing.T) {
 			f.ApprovePools(m, table)
 		})
 		time.Sleep(6 * time.Second)
-		p.answerIn("us", "this one fetches the manifest")
+		if _, err := p.ask("this one fetches the manifest"); err != nil {
+			t.Error(err)
+		}
 		if got, _, err := read(stream); got != want || err != nil {
 			t.Errorf("got %d of %d bytes, and %v", len(got), len(want), err)
 		}
