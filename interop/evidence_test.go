@@ -61,7 +61,7 @@ func googlesSEVSNP(raw []byte, genuine func(*sevsnp.Report) error) (*evidence.Re
 	if r.Vmpl != 0 {
 		return nil, evidence.NotGenuine
 	}
-	aliased := r.Version >= 3 && !must(sevabi.ParseSnpPlatformInfo(r.PlatformInfo)).AliasCheckComplete
+	aliased := !must(sevabi.ParseSnpPlatformInfo(r.PlatformInfo)).AliasCheckComplete
 	if policy := must(sevabi.ParseSnpPolicy(r.Policy)); policy.Debug || policy.MigrateMA || aliased {
 		return nil, evidence.Debuggable
 	}
@@ -82,7 +82,7 @@ func googlesTDX(raw []byte, roots *x509.CertPool, at time.Time) (*evidence.Repor
 		return nil, errors.Join(evidence.NotGenuine, err)
 	}
 	body, certified := q.TdQuoteBody, q.SignedData.CertificationData.QeReportCertificationData
-	if err := tdxvalidate.TdxQuote(q, &tdxvalidate.Options{}); err != nil || body.TdAttributes[0]&1 != 0 {
+	if err := tdxvalidate.TdxQuote(q, &tdxvalidate.Options{}); err != nil || body.TdAttributes[0]&1 != 0 || body.TdAttributes[3]&0x10 == 0 {
 		return nil, errors.Join(evidence.Debuggable, err)
 	}
 	chip := must(pcs.PckCertificateExtensions(certificatesOf(raw)[0]))
@@ -130,10 +130,10 @@ func TestGooglesVerifierAgreesOnRealSEVSNPReports(t *testing.T) {
 
 func TestGooglesVerifierAgreesOnRealTDXQuotes(t *testing.T) {
 	at := must(time.Parse(time.DateOnly, "2025-07-01"))
-	for _, folder := range []string{"v4", "v4-no-collateral"} {
+	for folder, whole := range map[string]error{"v4": nil, "v4-no-collateral": evidence.Debuggable} {
 		t.Run(folder, func(t *testing.T) {
 			quote := vectors.Read(t, "hardware/tdx/"+folder+"/quote.bin")
-			for want, quote := range map[error][]byte{nil: quote, evidence.NotGenuine: flipped(quote, 200)} {
+			for want, quote := range map[error][]byte{whole: quote, evidence.NotGenuine: flipped(quote, 200)} {
 				ours, ourErr := evidence.Verify(evidence.RealVendors(), quote, nil, at)
 				theirs, theirErr := googlesTDX(quote, nil, at)
 				agree(t, want, ours, ourErr, theirs, theirErr)

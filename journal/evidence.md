@@ -33,6 +33,7 @@ A report can be genuine and worthless. Each of these passes every check of signa
 | TDX's first security number starts again with each major version of the module | That version is part of the product's name, so each has its own floor |
 
 One check was planned and dropped: that `SEPT_VE_DISABLE` is set. One of the four real quotes lacks it. It belongs to the policy of the image, whose kernel can refuse to boot without it.
+That was wrong, and [the check is back](evidence-compared.md), with a floor for AMD's mitigation vector.
 
 ## Tests
 
@@ -40,7 +41,3 @@ Seven real reports verify. `milan-debug` is refused as `debuggable`, and `milan-
 Real reports cannot be signed again, so the policy's cases come from `simvendor`, which issues both formats under a test root. It has its own copy of the offsets, so a wrong one in the verifier fails a test.
 
 Google's two verifiers give a second opinion in `interop/evidence_test.go`.
-
-## Not built
-
-A floor for AMD's mitigation vector.

@@ -51,4 +51,4 @@ A running fleet of 8 seats was converted, and its floor then raised over one sea
 
 ## Not built
 
-A guest image. Comparing a GPU's measurements with NVIDIA's reference values, and challenging NVSwitches. A floor for AMD's mitigation vector. NVIDIA's statuses have been read only from the simulated vendor, since no real response was at hand.
+A guest image. Comparing a GPU's measurements with NVIDIA's reference values, and challenging NVSwitches. NVIDIA's statuses have been read only from the simulated vendor, since no real response was at hand.

@@ -95,10 +95,14 @@ func setFloor(t *evidence.Terms, text string) error {
 	}
 	for number := range strings.SplitSeq(numbers, ",") {
 		level, err := strconv.ParseUint(number, 10, 16)
-		if err != nil || strings.Count(numbers, ",") != count-1 {
-			return fmt.Errorf("a patch level of %s is %d numbers, with commas between them", name, count)
+		isMitigation := f.Kind == evidence.SEVSNP && level <= 1 && len(f.Patch) < count+64
+		if err != nil || strings.Count(numbers, ",") < count-1 || len(f.Patch) >= count && !isMitigation {
+			return fmt.Errorf("a patch level of %s is %d numbers, with commas between them; for sev-snp a 0 or 1 for each mitigation may follow", name, count)
 		}
 		f.Patch = append(f.Patch, uint16(level))
+	}
+	for len(f.Patch) > count && f.Patch[len(f.Patch)-1] == 0 { // A report's level ends with its last mitigation.
+		f.Patch = f.Patch[:len(f.Patch)-1]
 	}
 	t.Floors = append(t.Floors, f)
 	return nil
@@ -121,7 +125,7 @@ func printTerms(w io.Writer, a *manifest.Approval) {
 	}
 }
 
-// apply changes a draft's terms, and then holds the live seats to them and to the vendors' collateral.
+// apply changes a draft's terms, and then holds the live and the joining seats to them and to the vendors' collateral.
 func (e *hardwareEdit) apply(ctx context.Context, next *manifest.Approval, log *view.Snapshot) error {
 	terms, err := next.Hardware()
 	for _, change := range e.changes {
@@ -161,6 +165,6 @@ func (e *hardwareEdit) check(ctx context.Context, next *manifest.Approval, log *
 	if failing.Without(e.despite).Len() == 0 {
 		return nil
 	}
-	return fmt.Errorf("under that approval the hardware of %d live seats fails, so nothing was written:\n  %s\nMend them, take them out with \"seat out\" or --drop-seats, or add --despite %s",
+	return fmt.Errorf("under that approval the hardware of %d seats fails, so nothing was written:\n  %s\nMend them, take them out with \"seat out\" or --drop-seats, or add --despite %s",
 		failing.Len(), strings.Join(lines, "\n  "), failing)
 }

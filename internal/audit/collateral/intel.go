@@ -119,7 +119,8 @@ func verifyTable(root *ecdsa.PublicKey, issuers, text string, signature []byte, 
 	}
 	key, ok := chain[0].PublicKey.(*ecdsa.PublicKey)
 	digest, half := sha256.Sum256([]byte(text)), len(signature)/2
-	if !ok || !ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(signature[:half]), new(big.Int).SetBytes(signature[half:])) {
+	// The root also certifies the authorities of chips, which may not sign tables.
+	if !ok || chain[0].Subject.CommonName != "Intel SGX TCB Signing" || !ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(signature[:half]), new(big.Int).SetBytes(signature[half:])) {
 		return nil, errors.New("a table's signature fails")
 	}
 	return chain[0], nil

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 // Seats 1 and 2 have second certificates from a thief of the authority's key, which phones would accept.
@@ -41,5 +42,23 @@ func TestASurveyFindsWhatTheLogDoesNotShow(t *testing.T) {
 		if len(got) != len(want) || !slices.ContainsFunc(got, func(p Problem) bool { return errors.Is(p.Err, err) && p.Seats.String() == seats }) {
 			t.Errorf("want %q for seats %s, and got %v", err, seats, got)
 		}
+	}
+}
+
+func TestASurveyOfADraftChecksEachSeatThatJoins(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	f := viewtest.NewFleet(9, now)
+	f.DemandHardware(evidence.SEVSNP)
+	fetch := func(_ context.Context, _ string, seat attest.Seat) ([]byte, error) {
+		if seat == 9 {
+			return nil, context.DeadlineExceeded
+		}
+		return f.Bundle(seat, make([]byte, attest.MaxHPKEKeySize), now), nil
+	}
+	draft := *f.Log.Manifest().Approval
+	draft.Roster = draft.Roster.With(manifest.NewRoster(9))
+	got := Survey{Log: f.Snapshot(now), Fetch: fetch, Approval: &draft, Now: now}.Run(t.Context())
+	if len(got) != 1 || !errors.Is(got[0].Err, ErrNoBundle) || got[0].Seats.String() != "9" {
+		t.Errorf("got %v", got)
 	}
 }

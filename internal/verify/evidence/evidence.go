@@ -48,12 +48,13 @@ type Image [48]byte
 // A Patch is a chip's security version numbers. Only those of one product can be compared, and then one by one.
 //
 // For SEV-SNP they are the boot loader's, the secure OS's, the SNP firmware's, the microcode's and, from Turin on, the FMC's.
+// The bits of the mitigation vector follow, from the lowest to the last that is set.
 // For TDX they are the 16 of the processor, the PCE's, the quoting enclave's and the 16 of TDX.
 type Patch []uint16
 
-// AtLeast reports whether no number of p is lower than that of floor.
+// AtLeast reports whether no number of p is lower than that of floor, which may leave out the last ones.
 func (p Patch) AtLeast(floor Patch) bool {
-	return slices.EqualFunc(p, floor, func(have, least uint16) bool { return have >= least })
+	return len(floor) > 0 && slices.EqualFunc(p[:min(len(p), len(floor))], floor, func(have, least uint16) bool { return have >= least })
 }
 
 // A Report is what a genuine chip has said of a guest.
@@ -71,7 +72,7 @@ type Report struct {
 }
 
 // Verify checks a report of either kind at the time now. A SEV-SNP report needs its chip's certificate (VCEK), in DER.
-// A TDX quote holds its own with their chain, unless [Trim] has taken them out.
+// A TDX quote holds its own with their chain, unless package trim has taken them out.
 func Verify(vendors Vendors, report, certificate []byte, now time.Time) (*Report, error) {
 	switch {
 	case len(report) > MaxSize || len(certificate) > MaxSize:

@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/evidence/trim"
 )
 
 var (
@@ -71,6 +72,20 @@ func TestEachFaultHasItsOwnReason(t *testing.T) {
 		"a report that the host asked for":   {snp, set(0x33, 0xff), evidence.NotGenuine},
 		"a report of a less privileged part": {snp, set(0x30, 1), evidence.NotGenuine},
 		"memory that may have aliases":       {snp, set(0x40, 0x20), evidence.Debuggable},
+		"the same in version 2":              {snp, func(g *simvendor.Guest) { g.Edit = func(b []byte) { b[0], b[0x40] = 2, 0 } }, evidence.Debuggable},
+		"memory behind CXL":                  {snp, set(0x0a, 0x20), evidence.Debuggable},
+		"a policy that is not known":         {snp, set(0x0b, 4), evidence.Debuggable},
+		"a stricter policy":                  {snp, set(0x0a, 0xd0), nil},
+		"devices that may enter guests":      {snp, set(0x40, 0x80), evidence.Debuggable},
+		"a feature that is not known":        {snp, set(0x41, 1), evidence.Debuggable},
+		"another algorithm":                  {snp, set(0x34, 2), evidence.Malformed},
+		"a reserved field":                   {snp, set(0x208, 1), evidence.Malformed},
+		"a patch that can be taken back":     {snp, set(0x1e7, 1), evidence.OldPatch},
+		"a build that can be taken back":     {snp, set(0x1e8, 1), evidence.OldPatch},
+		"firmware under its certificate":     {snp, func(g *simvendor.Guest) { g.Edit = func(b []byte) { b[0x3f], b[0x1e7] = 4, 4 } }, evidence.OldPatch},
+		"a certificate of another level":     {snp, set(0x187, 2), evidence.OldPatch},
+		"exceptions at the host's will":      {tdx, set(123, 0x10), evidence.Debuggable},
+		"processor state that is not known":  {tdx, set(131, 1), evidence.Debuggable},
 		"a chip that claims another's ID":    {snp, set(0x1a0, 2), evidence.NotGenuine},
 		"a launch before the patch":          {snp, set(0x1f7, 1), evidence.OldPatch},
 		"a newer version":                    {snp, set(0, 4), evidence.Malformed},
@@ -108,10 +123,10 @@ func TestEachFaultHasItsOwnReason(t *testing.T) {
 }
 
 // Some of AMD's fixes raise no number of the patch level, and show only in the report's mitigation vector.
-func TestKnownIssueAMissingMitigationPassesTheFloor(t *testing.T) {
-	verify := func(mitigations byte) *evidence.Report {
+func TestAFloorCanAskForEachMitigation(t *testing.T) {
+	verify := func(atLaunch, now byte) *evidence.Report {
 		g := sound
-		g.Edit = func(b []byte) { b[0], b[0x1f8], b[0x200] = 5, mitigations, mitigations }
+		g.Edit = func(b []byte) { b[0], b[0x1f8], b[0x200] = 5, atLaunch, now }
 		report, certificate := vendor().SEVSNP(g)
 		r, err := evidence.Verify(vendor().Keys(), report, certificate, start)
 		if err != nil {
@@ -119,10 +134,12 @@ func TestKnownIssueAMissingMitigationPassesTheFloor(t *testing.T) {
 		}
 		return r
 	}
-	if !verify(0).Patch.AtLeast(verify(0x3f).Patch) {
-		t.Fatal("the known issue did not show")
+	floor := verify(0b0101, 0b0101).Patch
+	for vectors, want := range map[[2]byte]bool{{0, 0}: false, {5, 5}: true, {0x3f, 0x3f}: true, {0x3e, 0x3e}: false, {1, 5}: false, {5, 1}: false} {
+		if have := verify(vectors[0], vectors[1]).Patch; have.AtLeast(floor) != want || !have.AtLeast(evidence.Patch{5, 5, 5, 5}) || have.AtLeast(nil) {
+			t.Errorf("the vectors %b give %v, and the floor is %v", vectors, have, floor)
+		}
 	}
-	t.Skip("expected to fail: no floor can ask for a mitigation")
 }
 
 func TestOnlyTheVendorVouchesAndOnlyForATime(t *testing.T) {
@@ -158,11 +175,11 @@ func FuzzVerify(f *testing.F) {
 		report, certificate := issue(vendor(), kind, sound)
 		f.Add(report, certificate)
 	}
-	trimmed, leaf, _ := evidence.Trim(vendor().TDX(sound))
+	trimmed, leaf, _ := trim.Quote(vendor().TDX(sound))
 	f.Add(trimmed, leaf)
 	keys := vendor().Keys()
 	f.Fuzz(func(t *testing.T, report, certificate []byte) {
-		if trimmed, _, err := evidence.Trim(report); err == nil && len(trimmed) >= len(report) {
+		if trimmed, _, err := trim.Quote(report); err == nil && len(trimmed) >= len(report) {
 			t.Fatal("trimming took nothing out")
 		}
 		r, err := evidence.Verify(keys, report, certificate, start)

@@ -2,8 +2,6 @@ package evidence
 
 import (
 	"encoding/binary"
-	"encoding/pem"
-	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -72,26 +70,6 @@ func (q *quote) readProof(s littleEndian) bool {
 	ok := enclave.prefixed(2, &context) && enclave.lastOfType(holdsChain, &chain)
 	q.keyContext, q.chain = context.String, chain.String
 	return ok
-}
-
-// Trim takes the chain out of a TDX quote, and returns the chip's certificate in DER. That saves 2.4 KB of each bundle,
-// since verifiers have Intel's keys. No signature covers the chain's place in a quote.
-func Trim(data []byte) (trimmed, certificate []byte, err error) {
-	if !isTDX(data) {
-		return nil, nil, Malformed.because("it is not a TDX quote")
-	}
-	q, err := parseQuote(data)
-	if err != nil {
-		return nil, nil, err
-	}
-	leaf, _ := pem.Decode(q.chain)
-	if leaf == nil {
-		return nil, nil, Malformed.because("the TDX quote has no certificate")
-	}
-	le := binary.LittleEndian
-	sized := func(b []byte) []byte { return append(le.AppendUint32(nil, uint32(len(b))), b...) }
-	enclave := slices.Concat(q.enclave, q.enclaveSignature, le.AppendUint16(nil, uint16(len(q.keyContext))), q.keyContext, []byte{holdsChain, 0}, sized(nil))
-	return slices.Concat(q.signed, sized(slices.Concat(q.signature, q.key, []byte{holdsEnclave, 0}, sized(enclave)))), leaf.Bytes, nil
 }
 
 // littleEndian reads what cryptobyte reads only in the other order.

@@ -28,12 +28,12 @@ type sample struct {
 
 var samples = []sample{
 	{"snp/genoa-azure-vtpm", "vcek.der", "2027-01-08", "genoa", "0506ffba875e939c", evidence.Patch{10, 0, 23, 84}, nil},
-	{"snp/turin-a", "vcek.der", "2027-01-08", "turin", "8213235ae64d30d5", evidence.Patch{3, 2, 5, 97, 1}, nil},
-	{"snp/turin-b", "vcek.der", "2027-01-08", "turin", "8324453a9e734ee3", evidence.Patch{3, 2, 5, 97, 1}, nil},
+	{"snp/turin-a", "vcek.der", "2027-01-08", "turin", "8213235ae64d30d5", evidence.Patch{3, 2, 5, 97, 1, 1, 1, 1, 1, 1, 1}, nil},
+	{"snp/turin-b", "vcek.der", "2027-01-08", "turin", "8324453a9e734ee3", evidence.Patch{3, 2, 5, 97, 1, 1, 1, 1, 1, 1, 1}, nil},
 	{folder: "snp/milan-debug", certificate: "vcek.der", date: "2025-06-01", want: evidence.Debuggable},
 	{folder: "snp/milan-vlek", certificate: "vlek.der", date: "2025-06-01", want: evidence.NoChip},
 	{folder: "tdx/v4", date: "2025-07-01"},
-	{folder: "tdx/v4-no-collateral", date: "2025-07-01"},
+	{folder: "tdx/v4-no-collateral", date: "2025-07-01", want: evidence.Debuggable},
 	{folder: "tdx/v5-extended", date: "2026-10-20"},
 	{"tdx/v5-outdated", "", "2026-03-01", "90c06f000000-1", "66498c9263c04ed2", evidence.Patch{
 		3, 3, 2, 2, 4, 1, 0, 3, 0, 0, 0, 0, 0, 0, 0, 0, 13, 7, 7, 1, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0,

@@ -20,22 +20,28 @@ import (
 const (
 	snpPolicy    = 0x008
 	snpVMPL      = 0x030
+	snpAlgorithm = 0x034
+	snpTCB       = 0x038
 	snpPlatform  = 0x040
 	snpKeyInfo   = 0x048
 	snpData      = 0x050
 	snpImage     = 0x090
+	snpReported  = 0x180 // the TCB of the key that signs
 	snpChip      = 0x1a0
+	snpCommitted = 0x1e0 // the TCB under which the host cannot go back
+	snpBuilds    = 0x1e8 // of the firmware that runs, and of the committed one
 	snpLaunchTCB = 0x1f0
+	snpMitigated = 0x1f8 // the vector at the launch, and the present one
 	snpSignature = 0x2a0 // all before it is signed
 	snpSize      = 0x4a0
 
 	snpScalarSize = 72
 
-	policyMigration = 1 << 18
-	policyDebug     = 1 << 19
+	// harmlessPolicy leaves out a migration agent, debugging and memory behind CXL, and harmlessPlatform SEV-TIO. Both leave out all that is not known.
+	harmlessPolicy, harmlessPlatform = 1<<26 - 1 - (1<<18 | 1<<19 | 1<<21), 1<<7 - 1
 	// keyNotTheChips covers the bit that masks the chip's key, and those that name another signer.
 	keyNotTheChips = 0b11110
-	// From version 3 on, platformNoAliases says that the firmware has found no memory that answers at two addresses.
+	// platformNoAliases says that the firmware has found no memory that answers at two addresses.
 	// Through such memory a host can change a guest's, and its measurement (AMD-SB-3015).
 	platformNoAliases = 1 << 5
 
@@ -83,13 +89,16 @@ func verifySNP(keys map[string]*rsa.PublicKey, report, certificate []byte, now t
 	if level := le.Uint32(report[snpVMPL:]); level != 0 {
 		return nil, NotGenuine.because("the report has VMPL %d, so the host or a less privileged part of the guest asked for it", level)
 	}
-	if le.Uint64(report[snpPolicy:])&(policyDebug|policyMigration) != 0 {
-		return nil, Debuggable.because("the guest's policy allows debugging or a migration agent")
+	if le.Uint32(report[snpAlgorithm:]) != 1 || le.Uint64(report[snpKeyInfo:]) > 1 || !allZero(report[0x18b:snpChip]) || !allZero(report[snpMitigated+16:snpSignature]) {
+		return nil, Malformed.because("the report names another algorithm, or uses a reserved field")
 	}
-	if version >= 3 && le.Uint64(report[snpPlatform:])&platformNoAliases == 0 {
+	if le.Uint64(report[snpPolicy:])&^harmlessPolicy != 0 || le.Uint64(report[snpPlatform:])&^harmlessPlatform != 0 {
+		return nil, Debuggable.because("the guest or its host allows debugging, migration, CXL, SEV-TIO or something that is not known")
+	}
+	if le.Uint64(report[snpPlatform:])&platformNoAliases == 0 {
 		return nil, Debuggable.because("the firmware has not checked the memory for aliases")
 	}
-	patch, err := snpPatch(vcek, product, report[snpLaunchTCB:])
+	patch, err := snpPatch(vcek, product, report)
 	if err != nil {
 		return nil, err
 	}
@@ -132,15 +141,24 @@ func snpSigned(vcek *x509.Certificate, report []byte) bool {
 }
 
 // snpPatch returns the level that AMD has certified, since old firmware can claim any. It lowers that to
-// the level at the guest's launch: a host that was patched afterwards may have read the guest before.
-func snpPatch(vcek *x509.Certificate, product string, atLaunch []byte) (Patch, error) {
-	var patch Patch
+// the level at the guest's launch: a host that was patched afterwards may have read the guest before. So it does for mitigations.
+func snpPatch(vcek *x509.Certificate, product string, report []byte) (patch Patch, _ error) {
+	le := binary.LittleEndian
+	if le.Uint64(report[snpTCB:]) != le.Uint64(report[snpCommitted:]) || le.Uint32(report[snpBuilds:]) != le.Uint32(report[snpBuilds+4:]) {
+		return nil, OldPatch.because("the host has not committed its firmware, and so can take it back")
+	}
 	for _, c := range componentsOf(product) {
 		var level uint8
 		if value := cryptobyte.String(amdExtension(vcek, 3, c.arc)); !value.ReadASN1Integer(&level) {
 			return nil, Malformed.because("the chip's certificate lacks a part of its patch level")
 		}
-		patch = append(patch, uint16(min(level, atLaunch[c.place])))
+		if report[snpReported+c.place] != level || report[snpTCB+c.place] < level {
+			return nil, OldPatch.because("the chip's certificate is for another patch level than its report")
+		}
+		patch = append(patch, uint16(min(level, report[snpLaunchTCB+c.place])))
+	}
+	for rest := le.Uint64(report[snpMitigated:]) & le.Uint64(report[snpMitigated+8:]); rest > 0; rest >>= 1 {
+		patch = append(patch, uint16(rest&1))
 	}
 	return patch, nil
 }

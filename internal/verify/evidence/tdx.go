@@ -19,10 +19,12 @@ const (
 	tdModuleSVN    = 0
 	tdModuleSigner = 64 // and then the module's attributes, 56 bytes in all
 	tdAttributes   = 120
+	tdFeatures     = 128
 	tdMRTD         = 136
 	tdRTMRs        = 328
 	tdData         = 520
-	tdServiceTD    = 600 // from TDX 1.5 on
+	tdCurrentSVN   = 584 // from TDX 1.5 on, as is the next
+	tdServiceTD    = 600
 
 	enclaveMisc       = 16
 	enclaveAttributes = 48
@@ -33,12 +35,17 @@ const (
 
 	// harmlessAttributes are ICSSD, LASS, SEPT_VE_DISABLE, PKS, KL and PERFMON. The host chooses a guest's attributes, and no
 	// measurement covers them. Any other may let it debug, profile or move the guest, now or under a later TDX module.
-	harmlessAttributes uint64 = 1<<16 | 1<<27 | 1<<28 | 1<<30 | 1<<31 | 1<<63
+	harmlessAttributes uint64 = 1<<16 | 1<<27 | septVEDisable | 1<<30 | 1<<31 | 1<<63
+	// Without septVEDisable, the host can interrupt the guest at any access to its memory.
+	septVEDisable = 1 << 28
+	// knownFeatures are the kinds of processor state (XFAM) that the module keeps from the host. Every guest has the first two.
+	knownFeatures = 0x6dbe7
 )
 
 // The identity of Intel's quoting enclave for TDX, as Intel publishes it. A chip vouches for any
 // enclave's key, and only this enclave signs nothing but what a guest has really reported.
 const (
+	quoterVendor         = "939a7233f79c4ca9940a0db3957f0607"
 	quoterSigner         = "dc9e2a7c6f948f17474e34a7fc43ed030f7c1563f1babddf6340c82e0e54a8c5"
 	quoterProduct        = 2
 	quoterAttributes     = 0x11 // initialised, with the provisioning key, and no debugging
@@ -58,16 +65,22 @@ func verifyTDX(vendors Vendors, data, certificate []byte, now time.Time) (*Repor
 		return nil, err
 	}
 	le := binary.LittleEndian
-	if !allZero(q.body[tdModuleSigner:tdAttributes]) {
-		return nil, NotGenuine.because("the TDX module is not a production module of Intel's")
+	// Stored receipts hold simulated quotes that name no vendor and lack septVEDisable. A simulated vendor's word protects nobody.
+	vendor, attributes := q.signed[12:28], le.Uint64(q.body[tdAttributes:])
+	stored := allZero(vendor) && vendors.Intel != nil && !vendors.Intel.Equal(RealVendors().Intel)
+	if !allZero(q.body[tdModuleSigner:tdAttributes]) || hex.EncodeToString(vendor) != quoterVendor && !stored {
+		return nil, NotGenuine.because("the TDX module is not a production module of Intel's, or the quote names another vendor")
 	}
 	served := len(q.body) > tdServiceTD && !allZero(q.body[tdServiceTD:][:48])
-	if le.Uint64(q.body[tdAttributes:])&^harmlessAttributes != 0 || served {
-		return nil, Debuggable.because("the guest's attributes allow debugging or migration, or are not known")
+	if attributes&^harmlessAttributes != 0 || attributes&septVEDisable == 0 && !stored || served || le.Uint64(q.body[tdFeatures:])&^(knownFeatures-3) != 3 {
+		return nil, Debuggable.because("the guest's attributes allow debugging or migration, lack SEPT_VE_DISABLE, or are not known")
 	}
 	patch := append(pck.patch, le.Uint16(q.enclave[enclaveSVN:]))
 	module := q.body[tdModuleSVN:][:16]
-	for _, level := range module {
+	for i, level := range module {
+		if len(q.body) > tdCurrentSVN {
+			level = min(level, q.body[tdCurrentSVN+i])
+		}
 		patch = append(patch, uint16(level))
 	}
 	return &Report{

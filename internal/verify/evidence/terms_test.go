@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/evidence/trim"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
@@ -32,12 +33,12 @@ func TestATrimmedRealQuoteSaysTheSameAndFitsABundle(t *testing.T) {
 		step = 1
 	}
 	for _, s := range samples {
-		if s.certificate != "" {
+		if s.certificate != "" || s.want != nil {
 			continue
 		}
 		whole, _, at := s.load(t)
 		want, wholeErr := evidence.Verify(evidence.RealVendors(), whole, nil, at)
-		quote, certificate, trimErr := evidence.Trim(whole)
+		quote, certificate, trimErr := trim.Quote(whole)
 		got, err := evidence.Verify(evidence.RealVendors(), quote, certificate, at)
 		size := len(quote) + len(certificate)
 		if err := errors.Join(wholeErr, trimErr, err); err != nil || !reflect.DeepEqual(got, want) || size > attester.MaxEvidenceSize {

@@ -85,7 +85,7 @@ func Verify(root *ecdsa.PublicKey, e Evidence, now time.Time) (*Device, error) {
 	if !ok || key.Curve != elliptic.P384() || !ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(r.signature[:half]), new(big.Int).SetBytes(r.signature[half:])) {
 		return nil, fmt.Errorf("%w: the certificate's device did not sign the report", evidence.NotGenuine)
 	}
-	if r.firmware != nil && !certifiesFirmware(chain[0], r.firmware) {
+	if !certifiesFirmware(chain[0], r.firmware) {
 		return nil, fmt.Errorf("%w: the report names other firmware than the device's boot ROM certified", evidence.NotGenuine)
 	}
 	return &Device{r.nonce, chain}, nil
@@ -95,12 +95,17 @@ func Verify(root *ecdsa.PublicKey, e Evidence, now time.Time) (*Device, error) {
 var diceExtensions = []asn1.ObjectIdentifier{{2, 23, 133, 5, 4, 1}, {2, 23, 133, 5, 4, 1, 1}}
 
 // certifiesFirmware looks for a digest as an octet string, since the two extensions nest it differently.
+// A switch has neither the extension nor a digest.
 func certifiesFirmware(c *x509.Certificate, digest []byte) bool {
 	field := append([]byte{asn1.TagOctetString, byte(len(digest))}, digest...)
+	var certified []byte
 	for _, e := range c.Extensions {
-		if slices.ContainsFunc(diceExtensions, e.Id.Equal) && bytes.Contains(e.Value, field) {
-			return true
+		if slices.ContainsFunc(diceExtensions, e.Id.Equal) {
+			certified = append(certified, e.Value...)
 		}
 	}
-	return false
+	if digest == nil {
+		return certified == nil
+	}
+	return bytes.Contains(certified, field)
 }

@@ -85,6 +85,7 @@ func TestEachFaultHasItsReason(t *testing.T) {
 		"too large":                    {append(collect(first), strings.Repeat(" ", gpu.MaxSize)...), evidence.Malformed},
 		"one twice":                    {collect(first, first), evidence.WrongChip},
 		"another's certificates":       {collect(first, gpu.Evidence{Report: first.Report, Chain: second.Chain}), evidence.NotGenuine},
+		"no firmware":                  {collect(v.GPU(1, 0, [32]byte{}, func(b []byte) { b[len(b)-52]++ })), evidence.NotGenuine},
 		"firmware that is uncertified": {collect(v.GPU(1, 0, [32]byte{}, func(b []byte) { b[len(b)-1]++ })), evidence.NotGenuine},
 	} {
 		if _, err := gpu.VerifyAll(v.Keys().NVIDIA, c.collection, now); !errors.Is(err, c.want) {

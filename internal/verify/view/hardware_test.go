@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
@@ -189,4 +190,13 @@ func BenchmarkAdmit(b *testing.B) {
 			b.ReportMetric(float64(len(bundle)), "bytes")
 		})
 	}
+}
+
+func TestKnownIssueAPhoneAcceptsAChipThatTheLogDoesNotName(t *testing.T) {
+	f := viewtest.NewFleet(4, start)
+	f.DemandHardware(evidence.SEVSNP)
+	unlogged := f.Machine(20)
+	bundle, _ := attester.HardwareBundle(f.SeatKey(1), f.Authority.Enrol(f.Certificate(1), unlogged.ID()), f.Quote(1, nodeKey, start), simvendor.Public().Reporter(unlogged))
+	_, err := f.Verified(start).Admit(1, bundle, start)
+	known.Issue(t, err == nil, "a second certificate for the seat gave %v", err)
 }

@@ -24,6 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/evidence/trim"
 )
 
 // Config says where a seat's evidence comes from. The zero Config is this machine.
@@ -54,7 +55,7 @@ func (c Config) Report(kind evidence.Kind, data [64]byte) (e attest.Evidence, er
 	}
 	switch e.Report = response.OutBlob; {
 	case kind == evidence.TDX:
-		e.Report, e.Certificate, err = evidence.Trim(response.OutBlob)
+		e.Report, e.Certificate, err = trim.Quote(response.OutBlob)
 	case fromHost:
 		e.Certificate, err = findVCEK(response.AuxBlob)
 	default:

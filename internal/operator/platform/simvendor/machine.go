@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/evidence/trim"
 )
 
 // A Machine is a simulated confidential machine. A platform reads it from a file, which a developer edits to patch or to spoil it.
@@ -52,7 +53,7 @@ func (v *Vendor) Reporter(m Machine) attester.Reporter {
 		asked := m
 		asked.Data = data
 		if e.Report, e.Certificate = v.Report(asked); m.Kind == evidence.TDX {
-			e.Report, e.Certificate, err = evidence.Trim(e.Report)
+			e.Report, e.Certificate, err = trim.Quote(e.Report)
 		}
 		return e, err
 	}

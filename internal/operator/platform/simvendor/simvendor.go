@@ -134,9 +134,11 @@ func (v *Vendor) SEVSNP(g Guest) (report, certificate []byte) {
 func (v *Vendor) TDX(g Guest) []byte {
 	header, body, enclave := make([]byte, 48), make([]byte, 584), make([]byte, 384)
 	copy(header, []byte{4, 0, 2, 0, 0x81})
+	copy(header[12:], must(hex.DecodeString("939a7233f79c4ca9940a0db3957f0607"))) // Intel made the quoting enclave
 	copy(body, fill(g.Patch, 16))
-	body[1] = 1   // the module's major version
-	body[128] = 3 // the least set of processor features
+	body[1] = 1      // the module's major version
+	body[123] = 0x10 // SEPT_VE_DISABLE
+	body[128] = 3    // the least set of processor features
 	copy(body[136:], fill(g.Image, 48))
 	copy(body[520:], g.Data[:])
 	if g.Debug {
