@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -109,7 +110,7 @@ func (f *Fleet) encapsulate(nth int, publicKey, info []byte) ([]byte, envelope.E
 		}
 		shared, enc := key.Encapsulate()
 		combined := sha3.Sum256(slices.Concat(shared, curve, basePoint, curve, []byte(`\.//^\`)))
-		kem, kdf, aead := envelope.Suite()
+		kem, kdf, aead := layout.Suite()
 		known = append(known, encapsulation{append(enc, basePoint...), newSchedule(newSuite("HPKE", kem.ID(), kdf.ID(), aead.ID()), combined[:])})
 		f.nodeKeys[string(curve)] = known
 	}

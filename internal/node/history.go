@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 )
 
 // histories keeps what chats' next turns will repeat. Each is sealed as a part, under a fresh key that the node sends
@@ -40,7 +41,7 @@ func (s *histories) keep(content []byte) (envelope.Secret, bool) {
 	if len(content) > s.limit {
 		return envelope.Secret{}, false
 	}
-	key, sealed := envelope.SealHistory(content)
+	key, sealed := layout.SealHistory(content)
 	h := &history{handle: key.Handle(), sealed: sealed}
 	if h.cost() > s.limit {
 		return envelope.Secret{}, false

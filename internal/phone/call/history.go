@@ -6,7 +6,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 )
 
 // This file lets a later turn leave out the prompt of an earlier one, which the node has kept under a key that only the phone has.
@@ -17,7 +17,7 @@ const minHistory = 1 << 10
 
 // A history is a node's word that it keeps one of a chat's prompts. The zero history is none.
 type history struct {
-	envelope.Kept
+	layout.Kept
 	size    int
 	release attest.Measurement // the node's
 	usedAt  time.Time          // by the wall clock
@@ -35,7 +35,7 @@ func (h history) alive(now Time) history {
 func (c *Call) divide(h history, s *question.Seating) {
 	c.seat.history, c.question.Request.History = h, nil
 	rest := c.question.Request.Body[h.size:]
-	c.prepared.span = rest[:min(len(rest), envelope.MaxPart)]
+	c.prepared.span = rest[:min(len(rest), layout.MaxPart)]
 	s.History, s.PartSize = seal.HistorySizes(h.size), len(c.prepared.span)
 }
 
@@ -77,7 +77,7 @@ func (c *Call) noteKept(now Time, isNew bool) {
 	if isNew {
 		// The node has dropped any earlier history in taking the question.
 		t.history = history{}
-		if kept, ok := envelope.ParseKept(c.answer.decoder.Response.Header); ok {
+		if kept, ok := layout.ParseKept(c.answer.decoder.Response.Header); ok {
 			t.history = history{Kept: kept, size: c.question.Request.Keep, release: c.attempt.seal.Measurement}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -35,7 +35,7 @@ func (d *Draft) photo(skip int) []byte {
 	if len(largest) < minPhoto {
 		return nil
 	}
-	return largest[:min(len(largest), envelope.MaxPart)]
+	return largest[:min(len(largest), layout.MaxPart)]
 }
 
 // A Plan is to fetch one seat's bundle, and to upload any photo to it.

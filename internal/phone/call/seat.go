@@ -10,7 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 )
 
 // This file is the only one in which a question comes by a seat. Package draw decides,
@@ -55,7 +55,7 @@ type Heard struct {
 // has a say in it. heard has the open answers that the question may go on from. The driver must End and Close the call.
 func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, heard []Heard) (*Call, *Update) {
 	body, asked := q.Request.Body, now
-	spec.Size, spec.PartSize, spec.Admission = len(body), min(len(body), envelope.MaxPart), d.NeedsAdmission(now)
+	spec.Size, spec.PartSize, spec.Admission = len(body), min(len(body), layout.MaxPart), d.NeedsAdmission(now)
 	c := d.Begin(now, driver, spec)
 	c.question = q
 	c.prepared.span = body[:spec.PartSize]

@@ -6,7 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 )
 
 // This file gives each chat a secret for its seat, which salts the model's cache and is never stored.
@@ -58,7 +58,7 @@ func hashPrefixes(body []byte, sizes ...int) []prefix {
 // A turn is what a Device remembers of a chat's last request. It holds none of the words.
 type turn struct {
 	seat   uint32
-	secret envelope.Secret
+	secret layout.Secret
 	prompt prefix
 	// history, if there is one, is of that prompt or of an earlier one with which it begins.
 	history history
@@ -120,7 +120,7 @@ func (c *Call) continueChat(s *question.Seating, then step) {
 	c.enqueue(Compute(func() {
 		own = hashPrefixes(q.Request.Body[:q.Prompt], before.prompt.size, q.Prompt)
 	}), step(func(now Time) {
-		next.secret, next.prompt, next.at = envelope.NewSecret(), own[1], now.Wall
+		next.secret, next.prompt, next.at = layout.NewSecret(), own[1], now.Wall
 		continues := false
 		// Another request may have become the chat's last meanwhile.
 		if own[0] == before.prompt && kept.turns[key] == last {

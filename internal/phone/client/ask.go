@@ -16,13 +16,13 @@ import (
 	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/chat"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/exchange"
 )
 
 const (
 	// MaxQuestion is the size of the largest question.
-	MaxQuestion = envelope.MaxQuestion
+	MaxQuestion = layout.MaxQuestion
 	// MaxAnswer is the size of the largest answer that Ask will hold. A Stream has no limit.
 	MaxAnswer = call.MaxAnswer
 )
@@ -166,7 +166,7 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	}
 	cleaned.Streamed, cleaned.AnyStatus = streamed, streamed && (q.Chat || q.Path != "")
 	if head := cleaned.Request.Head; c.config.linger > 0 {
-		head.Header = append(head.Header, envelope.Linger(c.config.linger))
+		head.Header = append(head.Header, layout.Linger(c.config.linger))
 	}
 	spec := question.Call{MaxAttempts: q.MaxAttempts, Linger: c.config.linger, Attended: ctx.Value(attendedKey{}) != nil}
 	spec.Deadline, _ = ctx.Deadline()

@@ -7,7 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
@@ -42,13 +42,13 @@ type Message struct {
 	// Paying says that it carries the envelope and the token.
 	Paying bool
 
-	secret *envelope.Secret
+	secret *layout.Secret
 }
 
 // A Chunk is an authenticated piece of an answer, which is a binary HTTP response.
 type Chunk struct {
 	// Nonce names the answer.
-	Nonce envelope.Nonce
+	Nonce layout.Nonce
 	Index uint32
 	// Content is empty in a chunk of padding, which shows that the node is at work.
 	Content []byte
@@ -79,7 +79,7 @@ type Opener struct {
 func (o *Opener) Open(src []byte, end bool) ([]Chunk, error) {
 	if o.chunks.Cipher == nil {
 		var full bool
-		src, full = stream.Gather(&o.head, src, envelope.AnswerHeadSize)
+		src, full = stream.Gather(&o.head, src, layout.AnswerHeadSize)
 		if !full {
 			return nil, chunk.Incomplete(end)
 		}
@@ -91,7 +91,7 @@ func (o *Opener) Open(src []byte, end bool) ([]Chunk, error) {
 	content, err := o.chunks.Append(nil, src, end)
 	chunks := make([]Chunk, len(o.sizes))
 	for i, size := range o.sizes {
-		chunks[i] = Chunk{Nonce: envelope.Nonce(o.head[1:]), Index: o.next, Content: content[:size:size]}
+		chunks[i] = Chunk{Nonce: layout.Nonce(o.head[1:]), Index: o.next, Content: content[:size:size]}
 		content = content[size:]
 		o.next++
 	}
@@ -108,10 +108,10 @@ func (o *Opener) Open(src []byte, end bool) ([]Chunk, error) {
 func (o *Opener) start() error {
 	// A node answers in the message's version. Any other byte is damage, and nothing
 	// vouches for it, so it is no ground for "update the app".
-	if o.head[0] != byte(envelope.V2) {
+	if o.head[0] != byte(layout.V2) {
 		return chunk.ErrForged
 	}
-	cipher, err := envelope.AnswerCipher(o.message.secret, envelope.Nonce(o.head[1:]))
+	cipher, err := layout.AnswerCipher(o.message.secret, layout.Nonce(o.head[1:]))
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (o *Opener) start() error {
 }
 
 func (o *Opener) unpad(plaintext []byte) (int, error) {
-	n, failed, err := envelope.UnpadAnswer(plaintext)
+	n, failed, err := layout.UnpadAnswer(plaintext)
 	if err != nil {
 		return 0, err
 	}
@@ -140,17 +140,17 @@ func (o *Opener) unpad(plaintext []byte) (int, error) {
 type Part struct {
 	request
 	seat    attest.Seat
-	key     envelope.PartKey
+	key     layout.PartKey
 	content []byte
 }
 
-// NewPart seals content, of at most envelope.MaxPart bytes. It keeps content, so that
+// NewPart seals content, of at most layout.MaxPart bytes. It keeps content, so that
 // Question.Seal can find it in the body, and the caller must not change it.
 func NewPart(seat attest.Seat, content []byte) (*Part, error) {
-	key, chunks, err := envelope.SealPart(content)
+	key, chunks, err := layout.SealPart(content)
 	if err != nil {
 		return nil, err
 	}
-	header := envelope.PartHeader{Seat: seat, ID: key.ID, Size: len(chunks)}
+	header := layout.PartHeader{Seat: seat, ID: key.ID, Size: len(chunks)}
 	return &Part{newRequest(exchange.PartRequest(), header.Append(nil), chunks), seat, key, content}, nil
 }

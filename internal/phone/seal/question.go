@@ -34,7 +34,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -45,19 +45,19 @@ var errOtherSeat = errors.New("seal: the recipient is not the question's seat")
 // A Question is one question at one seat. It is for one goroutine.
 type Question struct {
 	seat   attest.Seat
-	secret envelope.Secret
-	handle envelope.Handle
+	secret layout.Secret
+	handle layout.Handle
 	sealed *sealed // nil before Seal, and once a chunk has been taken
 
 	counter uint32 // of the newest message
 	offset  uint32 // the number of chunks taken
-	nonce   envelope.Nonce
+	nonce   layout.Nonce
 
 	encapsulate Encapsulator
 }
 
 // An Encapsulator is HPKE's setup of a sender.
-type Encapsulator func(publicKey, info []byte) (enc []byte, context envelope.Exporter, err error)
+type Encapsulator func(publicKey, info []byte) (enc []byte, context layout.Exporter, err error)
 
 // sealed is an envelope, and the token that it is bound to.
 type sealed struct {
@@ -70,7 +70,7 @@ func NewQuestion(seat attest.Seat) *Question { return NewQuestionWith(seat, enca
 
 // NewQuestionWith is for a load generator, whose questions need no secrecy. A question is only as secret as e makes it.
 func NewQuestionWith(seat attest.Seat, e Encapsulator) *Question {
-	secret := envelope.NewSecret()
+	secret := layout.NewSecret()
 	return &Question{seat: seat, secret: secret, handle: secret.Handle(), encapsulate: e}
 }
 
@@ -82,7 +82,7 @@ type Request struct {
 	// bytes out. It is ignored if it is for another seat, or if Body does not hold it.
 	Part *Part
 	// Chat is the secret of the question's chat for this seat, or zero.
-	Chat envelope.Secret
+	Chat layout.Secret
 	// Keep asks the node to keep this much of the start of Body, for the chat's next turn.
 	Keep int
 	// History, if set, is left out as Part is, and is ignored if it is for another seat or Body does not start with it.
@@ -100,20 +100,20 @@ func (q *Question) Seal(to *view.Recipient, t token.Token, r Request, now time.T
 	if to.Seat() != q.seat {
 		return false, errOtherSeat
 	}
-	if len(r.Body) > envelope.MaxQuestion {
-		return false, envelope.ErrTooLarge
+	if len(r.Body) > layout.MaxQuestion {
+		return false, layout.ErrTooLarge
 	}
-	header := envelope.Header{Version: envelope.V2, Seat: q.seat, KeyID: to.KeyID()}
+	header := layout.Header{Version: layout.V2, Seat: q.seat, KeyID: to.KeyID()}
 	enc, context, err := q.encapsulate(publicKey, header.Info(t.Digest()))
 	if err != nil {
 		return false, problem.New(problem.Malformed, "seat %d's key is unusable: %v", q.seat, err)
 	}
-	cipher, _, err := envelope.RequestCipher(context)
+	cipher, _, err := layout.RequestCipher(context)
 	if err != nil {
 		return false, err
 	}
 	plaintext, needsPart := q.plaintext(r)
-	whole, err := envelope.AppendRequestChunks(append(header.Append(nil), enc...), cipher, plaintext...)
+	whole, err := layout.AppendRequestChunks(append(header.Append(nil), enc...), cipher, plaintext...)
 	if err != nil {
 		return false, err
 	}
@@ -121,8 +121,8 @@ func (q *Question) Seal(to *view.Recipient, t token.Token, r Request, now time.T
 	return needsPart, nil
 }
 
-func encapsulate(publicKey, info []byte) (enc []byte, context envelope.Exporter, err error) {
-	kem, kdf, aead := envelope.Suite()
+func encapsulate(publicKey, info []byte) (enc []byte, context layout.Exporter, err error) {
+	kem, kdf, aead := layout.Suite()
 	key, err := kem.NewPublicKey(publicKey)
 	if err != nil {
 		return nil, nil, err
@@ -135,7 +135,7 @@ var noTrailers = []byte{0}
 
 // plaintext returns the pieces of what the envelope holds.
 func (q *Question) plaintext(r Request) (pieces [][]byte, needsPart bool) {
-	turn := envelope.Turn{Chat: r.Chat, Keep: uint32(r.Keep)}
+	turn := layout.Turn{Chat: r.Chat, Keep: uint32(r.Keep)}
 	before, after := r.Body, []byte(nil)
 	if h := r.History; h != nil && h.seat == q.seat && bytes.HasPrefix(before, h.content) {
 		before, turn.History, turn.HistoryParts = before[len(h.content):], h.kept, len(h.Parts)
@@ -151,7 +151,7 @@ func (q *Question) plaintext(r Request) (pieces [][]byte, needsPart bool) {
 		key.At = uint32(len(before))
 		turn.Parts = append(turn.Parts, key)
 	}
-	preamble, head := envelope.Preamble{Secret: q.secret}, *r.Head
+	preamble, head := layout.Preamble{Secret: q.secret}, *r.Head
 	if len(turn.Parts) > 0 {
 		preamble.Part, turn.Parts = turn.Parts[0], turn.Parts[1:]
 	}
@@ -162,18 +162,18 @@ func (q *Question) plaintext(r Request) (pieces [][]byte, needsPart bool) {
 // Ask returns the next message. It carries the envelope and its token if Seal has been
 // called and no chunk has been taken. A patient question will not move to another seat,
 // and may join a long queue.
-func (q *Question) Ask(patient bool) *Message { return q.message(envelope.KindRead, patient, q.sealed) }
+func (q *Question) Ask(patient bool) *Message { return q.message(layout.KindRead, patient, q.sealed) }
 
 // Resume is Ask without the envelope and the token, as for a seat that a view has barred.
-func (q *Question) Resume() *Message { return q.message(envelope.KindRead, false, nil) }
+func (q *Question) Resume() *Message { return q.message(layout.KindRead, false, nil) }
 
 // Cancel returns the message that stops the answer. Its reply is always a refusal.
-func (q *Question) Cancel() *Message { return q.message(envelope.KindCancel, false, nil) }
+func (q *Question) Cancel() *Message { return q.message(layout.KindCancel, false, nil) }
 
-func (q *Question) message(kind envelope.Kind, patient bool, s *sealed) *Message {
+func (q *Question) message(kind layout.Kind, patient bool, s *sealed) *Message {
 	q.counter++
 	m := &Message{Counter: q.counter, Offset: q.offset, Paying: s != nil, secret: &q.secret}
-	r := envelope.Resume{
+	r := layout.Resume{
 		Kind: kind, Seat: q.seat, Patient: patient,
 		Handle: q.handle, Counter: q.counter, Offset: q.offset, Nonce: q.nonce,
 	}
@@ -206,4 +206,4 @@ func (q *Question) Believes(m *Message) bool { return m.Counter == q.counter && 
 
 // Restart forgets the chunks that were taken, so that the next answer is taken from its
 // start. The caller must have passed none of their content on.
-func (q *Question) Restart() { q.offset, q.nonce = 0, envelope.Nonce{} }
+func (q *Question) Restart() { q.offset, q.nonce = 0, layout.Nonce{} }

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
 
@@ -35,7 +36,7 @@ func Seal(to *view.Recipient, token [32]byte, now time.Time) (*RequestSealer, er
 // SealToKey is Seal for a bare public key.
 func SealToKey(seat nodeid.Seat, publicKey []byte, token [32]byte) (*RequestSealer, error) {
 	header := envelope.Header{Version: envelope.V1, Seat: seat, KeyID: nodeid.KeyIDOf(publicKey)}
-	kem, kdf, aead := envelope.Suite()
+	kem, kdf, aead := layout.Suite()
 	key, err := kem.NewPublicKey(publicKey)
 	if err != nil {
 		return nil, err
@@ -44,7 +45,7 @@ func SealToKey(seat nodeid.Seat, publicKey []byte, token [32]byte) (*RequestSeal
 	if err != nil {
 		return nil, err
 	}
-	cipher, _, err := envelope.RequestCipher(context)
+	cipher, _, err := layout.RequestCipher(context)
 	return &RequestSealer{Prefix: append(header.Append(nil), enc...), Cipher: cipher, context: context}, err
 }
 
@@ -54,7 +55,7 @@ func (s *RequestSealer) Append(dst, src []byte, end bool) ([]byte, error) {
 		s.held = append(s.held, src...)
 		return dst, nil
 	}
-	return envelope.AppendRequestChunks(append(dst, s.Prefix...), s.Cipher, s.held, src)
+	return layout.AppendRequestChunks(append(dst, s.Prefix...), s.Cipher, s.held, src)
 }
 
 // Response returns the opener of this request's response.
@@ -76,11 +77,11 @@ func (o *ResponseOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	case !full:
 		return dst, chunk.Incomplete(end)
 	case o.chunks.Cipher == nil:
-		cipher, err := envelope.AnswerCipher(o.Context, envelope.Nonce(o.head[1:]))
+		cipher, err := layout.AnswerCipher(o.Context, envelope.Nonce(o.head[1:]))
 		if err != nil {
 			return dst, err
 		}
-		o.chunks = chunk.Opener{Cipher: cipher, Unpad: envelope.Unpad}
+		o.chunks = chunk.Opener{Cipher: cipher, Unpad: layout.Unpad}
 	}
 	return o.chunks.Append(dst, src, end)
 }

@@ -7,136 +7,64 @@
 // version 2 it is keyed by a Secret inside the envelope, and the phone can take it
 // up again from any chunk by sending a Resume.
 //
-// This package has what both ends share, and the node's end. The phone's end is
+// This package is the node's end, and names what package layout has for both. The phone's end is
 // package seal, which no node links.
 package envelope
 
-import (
-	"crypto/hpke"
-	"encoding/binary"
+import "larchmere.example/blindlot/internal/wire/envelope/layout"
 
-	"larchmere.example/blindlot/internal/verify/nodeid"
-	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/outer"
-	"larchmere.example/blindlot/internal/wire/problem"
+//nolint:revive // Package layout describes each.
+type (
+	Preamble   = layout.Preamble
+	Version    = layout.Version
+	Header     = layout.Header
+	RequestID  = layout.RequestID
+	Nonce      = layout.Nonce
+	Exporter   = layout.Exporter
+	PartID     = layout.PartID
+	PartHeader = layout.PartHeader
+	PartKey    = layout.PartKey
+	Kind       = layout.Kind
+	Secret     = layout.Secret
+	Handle     = layout.Handle
+	Resume     = layout.Resume
+	Turn       = layout.Turn
+	Kept       = layout.Kept
 )
 
-// A Version is the first byte of an envelope, of a Resume and of an answer.
-type Version byte
-
-// The versions.
+// The sizes, limits and fields of package layout.
 const (
-	V1 Version = 1
-	V2 Version = 2
+	MaxMessage      = layout.MaxMessage
+	ResumeSize      = layout.ResumeSize
+	PreambleSize    = layout.PreambleSize
+	V1              = layout.V1
+	V2              = layout.V2
+	MaxQuestion     = layout.MaxQuestion
+	HeaderSize      = layout.HeaderSize
+	AnswerHeadSize  = layout.AnswerHeadSize
+	ChunkRoom       = layout.ChunkRoom
+	MaxPart         = layout.MaxPart
+	PartHeaderSize  = layout.PartHeaderSize
+	KindRead        = layout.KindRead
+	KindCancel      = layout.KindCancel
+	KindPart        = layout.KindPart
+	FieldPrefix     = layout.FieldPrefix
+	ChatField       = layout.ChatField
+	KeepField       = layout.KeepField
+	HistoryField    = layout.HistoryField
+	PartField       = layout.PartField
+	LingerField     = layout.LingerField
+	KeptField       = layout.KeptField
+	MaxHistoryParts = layout.MaxHistoryParts
+	SecretSize      = layout.SecretSize
+	PartKeySize     = layout.PartKeySize
 )
 
-const (
-	// MaxQuestion bounds a question's content.
-	MaxQuestion = outer.MaxQuestion
-	// MaxMessage bounds an envelope's plaintext: a question and its framing.
-	MaxMessage = MaxQuestion + 64<<10
-	// HeaderSize is how much of an envelope ParseHeader needs.
-	HeaderSize = 1 + 4 + len(nodeid.KeyID{}) + 2
-	// AnswerHeadSize is the size of the version and the nonce that precede an answer's chunks.
-	AnswerHeadSize = 1 + len(Nonce{})
-
-	encSize    = 1120 // an encapsulated MLKEM768-X25519 key
-	keySize    = 32
-	cipherSize = keySize + chunk.NonceSize
+// Its errors.
+var (
+	ErrTooLarge     = layout.ErrTooLarge
+	ErrPartTooLarge = layout.ErrPartTooLarge
 )
 
-// MaxRequestSize bounds an envelope.
-var MaxRequestSize = RequestSize(MaxMessage)
-
-// ErrTooLarge refuses a question of more than MaxQuestion bytes.
-var ErrTooLarge = problem.New(problem.TooLarge, "a question may have at most %d MiB", MaxQuestion>>20)
-
-// Suite returns the HPKE algorithms of every envelope.
-func Suite() (hpke.KEM, hpke.KDF, hpke.AEAD) {
-	return hpke.MLKEM768X25519(), hpke.HKDFSHA256(), hpke.ExportOnly()
-}
-
-// A Header is the part of an envelope that a gateway can read.
-type Header struct {
-	Version Version
-	Seat    nodeid.Seat
-	KeyID   nodeid.KeyID
-}
-
-// ParseHeader decodes the first HeaderSize bytes of an envelope of either version.
-func ParseHeader(request []byte) (Header, error) {
-	if len(request) > 0 && request[0] != byte(V1) && request[0] != byte(V2) {
-		return Header{}, errVersion(request[0])
-	}
-	if len(request) < HeaderSize {
-		return Header{}, chunk.ErrTruncated
-	}
-	// The flags are room to grow. None is defined, and any would mark a device.
-	if flags := binary.BigEndian.Uint16(request[HeaderSize-2:]); flags != 0 {
-		return Header{}, problem.New(problem.UpdateApp, "the envelope has unknown flags %#04x", flags)
-	}
-	return Header{Version(request[0]), nodeid.Seat(binary.BigEndian.Uint32(request[1:])), nodeid.KeyID(request[5:])}, nil
-}
-
-func errVersion(v byte) error {
-	return problem.New(problem.UpdateApp, "the message has version %d, which is not known here", v)
-}
-
-// Append appends the encoding of h.
-func (h Header) Append(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint32(append(dst, byte(h.Version)), uint32(h.Seat))
-	return append(append(dst, h.KeyID[:]...), 0, 0)
-}
-
-// Info returns the HPKE info, which binds an envelope to its header and to the
-// token with the given digest.
-func (h Header) Info(token [32]byte) []byte {
-	info := append(make([]byte, 0, 80), "blindlot envelope v"...)
-	info = append(info, '0'+byte(h.Version), '\n')
-	return append(h.Append(info), token[:]...)
-}
-
-// A RequestID is the same for every copy of an envelope, however it was altered,
-// and differs for all others. Only the phone and the node can compute it.
-type RequestID [16]byte
-
-// A Nonce is the node's share in an answer's key, and so tells one answer from another.
-type Nonce [16]byte
-
-// An Exporter derives keys that only the phone and the node know. It is an HPKE
-// context in version 1, and for answers in version 2 it is a Secret.
-type Exporter interface {
-	Export(label string, length int) ([]byte, error)
-}
-
-// RequestCipher returns the cipher of an envelope's chunks, and the envelope's ID.
-func RequestCipher(context Exporter) (*chunk.Counter, RequestID, error) {
-	keys, err := context.Export("request", cipherSize+len(RequestID{}))
-	if err != nil {
-		return nil, RequestID{}, err
-	}
-	c, err := newCipher(keys)
-	return c, RequestID(keys[cipherSize:]), err
-}
-
-// AnswerCipher returns the cipher of an answer's chunks. The node's nonce sees to it
-// that no key is used twice, even if the question runs again.
-func AnswerCipher(shared Exporter, nonce Nonce) (*chunk.Counter, error) {
-	return exportCipher(shared, "response"+string(nonce[:]))
-}
-
-func exportCipher(from Exporter, label string) (*chunk.Counter, error) {
-	keys, err := from.Export(label, cipherSize)
-	if err != nil {
-		return nil, err
-	}
-	return newCipher(keys)
-}
-
-func newCipher(keys []byte) (*chunk.Counter, error) {
-	aead, err := chunk.NewGCM(keys[:keySize])
-	if err != nil {
-		return nil, err
-	}
-	return chunk.NewCounter(aead, keys[keySize:cipherSize]), nil
-}
+// NewSecret returns a random Secret.
+func NewSecret() Secret { return layout.NewSecret() }

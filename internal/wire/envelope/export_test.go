@@ -1,17 +1,19 @@
 package envelope
 
+import "larchmere.example/blindlot/internal/wire/envelope/layout"
+
 // What the tests in package envelope_test need of the inside.
 const (
-	EncSize        = encSize
-	LengthSize     = lengthSize
-	MaxDoubling    = maxDoubling
-	MinRequestRoom = minRequestRoom
+	EncSize        = layout.EncSize
+	LengthSize     = layout.LengthSize
+	MaxDoubling    = layout.MaxDoubling
+	MinRequestRoom = layout.MinRequestRoom
 )
 
 var (
-	AppendPadded  = appendPadded
+	AppendPadded  = layout.AppendPadded
 	NewPrivateKey = newPrivateKey
-	RequestRoom   = requestRoom
+	RequestRoom   = layout.RequestRoom
 )
 
 func (o *RequestOpener) Context() Exporter { return o.context }

@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -22,7 +23,7 @@ type PrivateKey struct {
 
 // GenerateKey returns a new key.
 func GenerateKey() (*PrivateKey, error) {
-	kem, _, _ := Suite()
+	kem, _, _ := layout.Suite()
 	key, err := kem.GenerateKey()
 	if err != nil {
 		return nil, err
@@ -72,7 +73,7 @@ func (o *RequestOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	}
 	if o.context == nil {
 		var full bool
-		src, full = stream.Gather(&o.prefix, src, HeaderSize+encSize)
+		src, full = stream.Gather(&o.prefix, src, HeaderSize+layout.EncSize)
 		if !full {
 			return dst, chunk.Incomplete(end)
 		}
@@ -96,12 +97,12 @@ func (o *RequestOpener) start() error {
 	if header.Seat != o.seat || header.KeyID != o.key.id {
 		return problem.New(problem.StaleKey, "the question is sealed to another seat or key")
 	}
-	_, kdf, aead := Suite()
+	_, kdf, aead := layout.Suite()
 	context, err := hpke.NewRecipient(o.prefix[HeaderSize:], o.key.key, kdf, aead, header.Info(o.token))
 	if err != nil {
 		return chunk.ErrForged
 	}
-	cipher, id, err := RequestCipher(context)
+	cipher, id, err := layout.RequestCipher(context)
 	if err != nil {
 		return err
 	}
@@ -114,7 +115,7 @@ var errPreamble = problem.New(problem.Malformed, "the envelope's first chunk has
 
 // unpad also takes the preamble out of a version 2 envelope's first chunk.
 func (o *RequestOpener) unpad(plaintext []byte) (int, error) {
-	n, err := Unpad(plaintext)
+	n, err := layout.Unpad(plaintext)
 	if err != nil || o.version == V1 || o.preamble != nil {
 		return n, err
 	}
@@ -143,6 +144,15 @@ func (o *RequestOpener) Response() (*ResponseSealer, error) {
 	return NewResponseSealer(V1, o.context)
 }
 
+const (
+	minFlushRoom = 256
+	// An answer's flushes never shrink, up to this size, so that their sizes do
+	// not trace the lengths of its words.
+	maxStickyRoom = 4 << 10
+	// maxTailStep bounds the padding that a node writes at an answer's end.
+	maxTailStep = 256 << 10
+)
+
 // A ResponseSealer is a stream.Codec from a binary HTTP response to its sealed chunks.
 // Each call is one flush: all of its input leaves, padded to a bucket, and an empty
 // one yields a chunk of padding. The caller sets the pace.
@@ -160,7 +170,7 @@ func NewResponseSealer(v Version, shared Exporter) (*ResponseSealer, error) {
 	rand.Read(s.nonce[:])
 	s.head = append([]byte{byte(v)}, s.nonce[:]...)
 	var err error
-	s.cipher, err = AnswerCipher(shared, s.nonce)
+	s.cipher, err = layout.AnswerCipher(shared, s.nonce)
 	return s, err
 }
 
@@ -179,19 +189,19 @@ func (s *ResponseSealer) TakeHead() []byte {
 // then holds the cause's code, and has the size of a chunk of padding.
 func (s *ResponseSealer) AppendFailure(dst []byte, cause problem.Code) []byte {
 	code := cause[:min(len(cause), minFlushRoom)]
-	plaintext := binary.BigEndian.AppendUint16(nil, failureFlag|uint16(len(code)))
-	plaintext = append(append(plaintext, code...), zeros[:s.least-len(code)]...)
+	plaintext := binary.BigEndian.AppendUint16(nil, layout.FailureFlag|uint16(len(code)))
+	plaintext = append(append(plaintext, code...), make([]byte, s.least-len(code))...)
 	return chunk.Seal(append(dst, s.TakeHead()...), s.cipher, plaintext, true)
 }
 
 // Append implements stream.Codec. It never fails.
 func (s *ResponseSealer) Append(dst, src []byte, end bool) ([]byte, error) {
 	dst = append(dst, s.TakeHead()...)
-	room := bucket(len(src), s.least)
+	room := layout.Bucket(len(src), s.least)
 	s.least = min(room, maxStickyRoom)
 	s.total += room
 	if end && s.total > ChunkRoom {
-		room += roundUp(s.total, min(step(s.total), maxTailStep)) - s.total
+		room += layout.RoundUp(s.total, min(layout.Step(s.total), maxTailStep)) - s.total
 	}
-	return appendPadded(dst, s.cipher, room, end, src), nil
+	return layout.AppendPadded(dst, s.cipher, room, end, src), nil
 }

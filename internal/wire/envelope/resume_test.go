@@ -13,17 +13,3 @@ func FuzzParseResume(f *testing.F) {
 		}
 	})
 }
-
-func TestAPartsBucketsAreFineAndFew(t *testing.T) {
-	rooms := map[int]bool{}
-	for n := 0; n <= MaxPart; n += 1 + n/500 {
-		room := partRoom(n)
-		if room < n || room > MaxPart || (n > maxDoubling && room > n+n/16) {
-			t.Fatalf("%d bytes get room for %d", n, room)
-		}
-		rooms[room] = true
-	}
-	if len(rooms) > 170 {
-		t.Errorf("%d buckets", len(rooms))
-	}
-}

@@ -7,7 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -71,7 +71,7 @@ func TestAVacatedNodeKeepsASleepersAnswerAndNotItsSeat(t *testing.T) {
 			simulateUntapped(t, func(w *bed) {
 				w.engine = thinks(time.Second)
 				sleeper := w.phone("asleep")
-				sleeper.request.Head.Header = bhttp.Fields{envelope.Linger(linger)}
+				sleeper.request.Head.Header = bhttp.Fields{layout.Linger(linger)}
 				sleeper.pay(world.Mint())
 				asked := time.Now()
 				sleeper.ask().hangUp()

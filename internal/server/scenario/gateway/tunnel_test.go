@@ -15,7 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
@@ -25,7 +25,7 @@ import (
 func (w *bed) sleeper(question string) *phone {
 	w.engine = thinks(time.Second)
 	p := w.phone(question)
-	p.request.Head.Header = bhttp.Fields{envelope.Linger(timing.MaxLinger)}
+	p.request.Head.Header = bhttp.Fields{layout.Linger(timing.MaxLinger)}
 	p.pay(world.Mint())
 	c := p.ask()
 	time.Sleep(500 * time.Millisecond)

@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -16,7 +17,7 @@ func Linger(fields bhttp.Fields) (linger time.Duration, _ error) {
 		if !strings.EqualFold(f.Name, envelope.LingerField) {
 			continue
 		}
-		seconds := envelope.DecodeField(f.Value)
+		seconds := layout.DecodeField(f.Value)
 		if seen || len(seconds) != 1 {
 			return 0, errField
 		}

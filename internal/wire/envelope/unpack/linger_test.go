@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 )
 
 func TestLingerIsOneByteOfSecondsWithinTheNodesBound(t *testing.T) {
-	if got := envelope.Linger(90 * time.Second); got != (bhttp.Field{Name: "blindlot-linger", Value: "Wg"}) {
+	if got := layout.Linger(90 * time.Second); got != (bhttp.Field{Name: "blindlot-linger", Value: "Wg"}) {
 		t.Errorf("the field is %v", got)
 	}
-	if _, err := Linger(bhttp.Fields{envelope.Linger(0), envelope.Linger(0)}); err == nil {
+	if _, err := Linger(bhttp.Fields{layout.Linger(0), layout.Linger(0)}); err == nil {
 		t.Error("a repeated field was accepted")
 	}
 	for value, want := range map[string]time.Duration{"Wg": 90 * time.Second, "_w": 2 * time.Minute, "WgA": 0, "?": 0} {

@@ -6,6 +6,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -52,7 +53,7 @@ func (p Part) Size() (size int) {
 }
 
 func (p Part) open(dst []byte) (_ []byte, err error) {
-	opener := chunk.Opener{Cipher: envelope.PartCipher(p.Key), Unpad: envelope.Unpad}
+	opener := chunk.Opener{Cipher: layout.PartCipher(p.Key), Unpad: layout.Unpad}
 	for _, piece := range p.Chunks {
 		if dst, err = opener.Append(dst, piece, false); err != nil {
 			return dst, err
@@ -69,7 +70,7 @@ func ParsePartHeader(message []byte) (envelope.PartHeader, error) {
 		return envelope.PartHeader{}, errPart
 	}
 	size := binary.BigEndian.Uint32(message[envelope.PartHeaderSize-4:])
-	if size > uint32(envelope.PaddedSize(envelope.MaxPart)) {
+	if size > uint32(layout.PaddedSize(envelope.MaxPart)) {
 		return envelope.PartHeader{}, envelope.ErrPartTooLarge
 	}
 	return envelope.PartHeader{Seat: nodeid.Seat(binary.BigEndian.Uint32(message[2:])), ID: envelope.PartID(message[6:]), Size: int(size)}, nil

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -18,7 +19,7 @@ func ParseTurn(fields bhttp.Fields) (t envelope.Turn, others bhttp.Fields, _ err
 		name := strings.ToLower(f.Name)
 		if !strings.HasPrefix(name, envelope.FieldPrefix) {
 			others = append(others, f)
-		} else if !setField(&t, name, envelope.DecodeField(f.Value)) {
+		} else if !setField(&t, name, layout.DecodeField(f.Value)) {
 			return envelope.Turn{}, nil, errField
 		}
 	}

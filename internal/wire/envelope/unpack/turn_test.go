@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 )
 
@@ -35,7 +36,7 @@ func TestTheFieldsOfATurnKeepTheirBytes(t *testing.T) {
 	}
 	const value = "AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAJY"
 	want := envelope.Kept{Key: envelope.Secret{1}, Life: 10 * time.Minute}
-	if kept, ok := envelope.ParseKept(bhttp.Fields{{Name: "blindlot-kept", Value: value}}); !ok || kept != want || want.String() != value {
+	if kept, ok := layout.ParseKept(bhttp.Fields{{Name: "blindlot-kept", Value: value}}); !ok || kept != want || want.String() != value {
 		t.Errorf("read %v, want %v", kept, want)
 	}
 }
@@ -52,7 +53,7 @@ func TestAFieldThatIsRepeatedOrCutShortIsRefused(t *testing.T) {
 
 func TestPartsGoInTheOrderOfTheirPlaces(t *testing.T) {
 	part := func(content string, at uint32) unpack.Part {
-		key, sealed := envelope.SealHistory([]byte(content))
+		key, sealed := layout.SealHistory([]byte(content))
 		return unpack.Part{envelope.PartKey{Key: key, At: at}, [][]byte{sealed}}
 	}
 	if whole, err := unpack.Insert([]byte("ce"), part("a", 0), part("b", 0), part("d", 1), part("f", 2)); string(whole) != "abcdef" {
@@ -71,7 +72,7 @@ func FuzzTurn(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, name, value string) {
 		fields := bhttp.Fields{{Name: name, Value: value}}
-		envelope.ParseKept(fields)
+		layout.ParseKept(fields)
 		turn, _, _ := unpack.ParseTurn(fields)
 		if again, _, err := unpack.ParseTurn(turn.AppendFields(nil)); err != nil || !reflect.DeepEqual(again, turn) {
 			t.Errorf("%v became %v: %v", turn, again, err)
@@ -84,7 +85,7 @@ func FuzzInsert(f *testing.F) {
 	f.Add([]byte("photo"), []byte("before after"), uint32(7), uint16(0), byte(0))
 	f.Add(make([]byte, envelope.ChunkRoom+1), []byte{}, uint32(1), uint16(9), byte(1))
 	f.Fuzz(func(t *testing.T, part, content []byte, at uint32, where uint16, flip byte) {
-		key, sealed, err := envelope.SealPart(part)
+		key, sealed, err := layout.SealPart(part)
 		if err != nil || key.ID != sha256.Sum256(sealed) {
 			t.Fatal(err)
 		}
@@ -102,7 +103,7 @@ func FuzzInsert(f *testing.F) {
 func FuzzParsePartHeader(f *testing.F) {
 	f.Add(envelope.PartHeader{Seat: 7, ID: envelope.PartID{1}, Size: 1000}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if h, err := unpack.ParsePartHeader(data); err == nil && (!bytes.HasPrefix(data, h.Append(nil)) || h.Size > envelope.PaddedSize(envelope.MaxPart)) {
+		if h, err := unpack.ParsePartHeader(data); err == nil && (!bytes.HasPrefix(data, h.Append(nil)) || h.Size > layout.PaddedSize(envelope.MaxPart)) {
 			t.Fatalf("parsed as %v", h)
 		}
 	})

@@ -1,4 +1,4 @@
-package envelope
+package layout
 
 import (
 	"crypto/sha256"
@@ -55,11 +55,6 @@ func (k PartKey) append(dst []byte) []byte {
 	return binary.BigEndian.AppendUint32(append(append(dst, k.Key[:]...), k.ID[:]...), k.At)
 }
 
-// ParsePartKey decodes the first PartKeySize bytes of p.
-func ParsePartKey(p []byte) PartKey {
-	return PartKey{Secret(p), PartID(p[SecretSize:]), binary.BigEndian.Uint32(p[PartKeySize-4:])}
-}
-
 // SealPart returns the sealed chunks of content, and their new key.
 func SealPart(content []byte) (PartKey, []byte, error) {
 	if len(content) > MaxPart {
@@ -72,7 +67,7 @@ func SealPart(content []byte) (PartKey, []byte, error) {
 // SealHistory is SealPart for a node's own copy of a history, which never travels, and so has no limit and no ID.
 func SealHistory(content []byte) (key Secret, sealed []byte) {
 	key = NewSecret()
-	return key, appendPadded(nil, PartCipher(key), partRoom(len(content)), true, content)
+	return key, AppendPadded(nil, PartCipher(key), partRoom(len(content)), true, content)
 }
 
 // PartCipher returns the cipher of the chunks that a part's key opens.

@@ -1,4 +1,4 @@
-package envelope
+package layout
 
 import (
 	"crypto/hkdf"
@@ -8,8 +8,6 @@ import (
 	"encoding/binary"
 
 	"larchmere.example/blindlot/internal/verify/nodeid"
-	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A Kind is the second byte of a version 2 message.
@@ -87,14 +85,13 @@ type Resume struct {
 // ResumeSize is the size of every Resume.
 const ResumeSize = 2 + 4 + 1 + len(Handle{}) + 4 + 4 + len(Nonce{}) + 16
 
-const flagPatient = 1
-
-var errResume = problem.New(problem.Malformed, "the message does not start with a resume")
+// FlagPatient encodes Resume.Patient.
+const FlagPatient = 1
 
 func (r Resume) appendFields(dst []byte) []byte {
 	var flags byte
 	if r.Patient {
-		flags |= flagPatient
+		flags |= FlagPatient
 	}
 	dst = binary.BigEndian.AppendUint32(append(dst, byte(V2), byte(r.Kind)), uint32(r.Seat))
 	dst = append(append(dst, flags), r.Handle[:]...)
@@ -105,28 +102,6 @@ func (r Resume) appendFields(dst []byte) []byte {
 
 // Append appends the encoding of r.
 func (r Resume) Append(dst []byte) []byte { return append(r.appendFields(dst), r.Proof[:]...) }
-
-// ParseResume decodes the first ResumeSize bytes of a message.
-func ParseResume(message []byte) (Resume, error) {
-	switch {
-	case len(message) > 0 && message[0] != byte(V2):
-		return Resume{}, errVersion(message[0])
-	case len(message) < ResumeSize:
-		return Resume{}, chunk.ErrTruncated
-	case Kind(message[1]) > KindCancel || message[6]&^flagPatient != 0:
-		return Resume{}, errResume
-	}
-	return Resume{
-		Kind:    Kind(message[1]),
-		Seat:    nodeid.Seat(binary.BigEndian.Uint32(message[2:])),
-		Patient: message[6] == flagPatient,
-		Handle:  Handle(message[7:]),
-		Counter: binary.BigEndian.Uint32(message[23:]),
-		Offset:  binary.BigEndian.Uint32(message[27:]),
-		Nonce:   Nonce(message[31:]),
-		Proof:   [16]byte(message[47:]),
-	}, nil
-}
 
 // A Preamble starts the plaintext of a version 2 envelope. The binary HTTP request follows.
 type Preamble struct {
@@ -141,8 +116,4 @@ const PreambleSize = SecretSize + PartKeySize
 // Append appends the encoding of p.
 func (p Preamble) Append(dst []byte) []byte {
 	return p.Part.append(append(dst, p.Secret[:]...))
-}
-
-func parsePreamble(p *[PreambleSize]byte) Preamble {
-	return Preamble{Secret(p[:]), ParsePartKey(p[SecretSize:])}
 }

@@ -1,4 +1,4 @@
-package envelope
+package layout
 
 import (
 	"encoding/binary"
@@ -15,50 +15,45 @@ const (
 	// ChunkRoom is the most content that one chunk holds.
 	ChunkRoom = chunk.Size
 
-	lengthSize = 2
-	// failureFlag is set in the length of a chunk that holds a problem's code.
-	failureFlag = 0x8000
+	// LengthSize is that of the content's length.
+	LengthSize = 2
+	// FailureFlag is set in the length of a chunk that holds a problem's code.
+	FailureFlag = 0x8000
 
-	minRequestRoom = 1 << 10
-	minFlushRoom   = 256
-	// An answer's flushes never shrink, up to this size, so that their sizes do
-	// not trace the lengths of its words.
-	maxStickyRoom = 4 << 10
-	// Buckets double up to this size, and then come four to a doubling.
-	maxDoubling = 8 << 10
-	// maxTailStep bounds the padding that a node writes at an answer's end.
-	maxTailStep = 256 << 10
+	// MinRequestRoom is a request's smallest bucket.
+	MinRequestRoom = 1 << 10
+	// MaxDoubling is the size up to which buckets double. Then they come four to a doubling.
+	MaxDoubling = 8 << 10
 )
 
-// step returns the distance between the buckets around n.
-func step(n int) int {
+// Step returns the distance between the buckets around n.
+func Step(n int) int {
 	power := 1 << bits.Len(uint(max(n, 1)-1))
-	if power <= maxDoubling {
+	if power <= MaxDoubling {
 		return power
 	}
 	return power / 8
 }
 
-func roundUp(n, step int) int { return (n + step - 1) / step * step }
+// RoundUp returns the least multiple of step that holds n.
+func RoundUp(n, step int) int { return (n + step - 1) / step * step }
 
-func bucket(n, least int) int { return max(roundUp(n, step(n)), least) }
+// Bucket returns the room that n bytes are padded to.
+func Bucket(n, least int) int { return max(RoundUp(n, Step(n)), least) }
 
-// requestRoom is a request's bucket. The last one ends where requests do.
-func requestRoom(n int) int { return min(bucket(n, minRequestRoom), MaxMessage) }
-
-// RequestSize returns the sealed size of a request with n bytes of plaintext.
-func RequestSize(n int) int { return HeaderSize + encSize + PaddedSize(requestRoom(n)) }
+// RequestRoom is a request's bucket. The last one ends where requests do.
+func RequestRoom(n int) int { return min(Bucket(n, MinRequestRoom), MaxMessage) }
 
 // PaddedSize returns the size of the chunks that end a message with this much room.
 func PaddedSize(room int) int {
 	const fullPrefix, lastPrefix = 4, 1
 	full := (room - 1) / ChunkRoom
-	return room + (full+1)*(lengthSize+chunk.TagSize) + full*fullPrefix + lastPrefix
+	return room + (full+1)*(LengthSize+chunk.TagSize) + full*fullPrefix + lastPrefix
 }
 
 // partRoom is a part's bucket. The phone's uplink pays for every byte of a photo, so
 // these come sixteen to a doubling.
-func partRoom(n int) int { return max(roundUp(n, max(step(n)/4, 1)), minRequestRoom) }
+func partRoom(n int) int { return max(RoundUp(n, max(Step(n)/4, 1)), MinRequestRoom) }
 
 // AppendRequestChunks seals an envelope's whole plaintext, which is given in pieces.
 func AppendRequestChunks(dst []byte, c *chunk.Counter, pieces ...[]byte) ([]byte, error) {
@@ -69,17 +64,17 @@ func AppendRequestChunks(dst []byte, c *chunk.Counter, pieces ...[]byte) ([]byte
 	if total > MaxMessage {
 		return dst, ErrTooLarge
 	}
-	return appendPadded(dst, c, requestRoom(total), true, slices.Clone(pieces)...), nil
+	return AppendPadded(dst, c, RequestRoom(total), true, slices.Clone(pieces)...), nil
 }
 
-// appendPadded seals the pieces of content into chunks whose sizes depend on room alone.
+// AppendPadded seals the pieces of content into chunks whose sizes depend on room alone.
 // It uses up the slice of pieces.
-func appendPadded(dst []byte, c *chunk.Counter, room int, end bool, content ...[]byte) []byte {
+func AppendPadded(dst []byte, c *chunk.Counter, room int, end bool, content ...[]byte) []byte {
 	dst = slices.Grow(dst, PaddedSize(room)+4)
 	for room > 0 {
 		size := min(room, ChunkRoom)
 		last := end && size == room
-		dst = chunk.AppendLength(dst, lengthSize+size, last)
+		dst = chunk.AppendLength(dst, LengthSize+size, last)
 		start := len(dst)
 		dst = append(dst, 0, 0)
 		filled := 0
@@ -101,10 +96,10 @@ var errPadding = problem.New(problem.Malformed, "a sealed chunk's padding is wro
 
 // Unpad checks a chunk's padding, moves its content to the start and returns the content's length.
 func Unpad(plaintext []byte) (int, error) {
-	if len(plaintext) < lengthSize {
+	if len(plaintext) < LengthSize {
 		return 0, errPadding
 	}
-	n, room := int(binary.BigEndian.Uint16(plaintext)), plaintext[lengthSize:]
+	n, room := int(binary.BigEndian.Uint16(plaintext)), plaintext[LengthSize:]
 	if n > len(room) || len(room) > ChunkRoom || string(room[n:]) != string(zeros[:len(room)-n]) {
 		return 0, errPadding
 	}
@@ -114,8 +109,8 @@ func Unpad(plaintext []byte) (int, error) {
 // UnpadAnswer is Unpad for an answer of version 2. It also reports whether the content is
 // the code of a failure.
 func UnpadAnswer(plaintext []byte) (n int, failure bool, err error) {
-	if len(plaintext) > 0 && plaintext[0]&(failureFlag>>8) != 0 {
-		plaintext[0] &^= failureFlag >> 8
+	if len(plaintext) > 0 && plaintext[0]&(FailureFlag>>8) != 0 {
+		plaintext[0] &^= FailureFlag >> 8
 		failure = true
 	}
 	n, err = Unpad(plaintext)

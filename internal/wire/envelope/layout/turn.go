@@ -1,4 +1,4 @@
-package envelope
+package layout
 
 import (
 	"encoding/base64"
