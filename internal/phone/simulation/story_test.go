@@ -1,0 +1,298 @@
+package simulation
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
+)
+
+var (
+	seeds = flag.Int("seeds", 600, "how many stories to play")
+	first = flag.Int("first", 0, "the first story's seed")
+)
+
+const stepsEach = 14
+
+func TestNoPhoneIsStrandedWhileASoundSeatCouldAnswer(t *testing.T) {
+	tokens()
+	players := runtime.GOMAXPROCS(0)
+	for player := range players {
+		t.Run(fmt.Sprint("player ", player), func(t *testing.T) {
+			t.Parallel()
+			for seed := *first + player; seed < *first+*seeds; seed += players {
+				var s *story
+				synctest.Test(t, func(*testing.T) {
+					s = newStory(uint64(seed))
+					s.play()
+				})
+				if s.broken != "" {
+					defer t.Errorf("seed %d: %s\n%s", seed, s.broken, strings.Join(s.lines, "\n"))
+				}
+			}
+		})
+	}
+}
+
+func homeOf(region string) pool.Tag { return pool.TagOf(region, regionNames[0]) }
+
+// tokens has one for each region. The gateways take it again and again, which spares most stories the cost of RSA.
+var tokens = sync.OnceValue(func() (each []device.Token) {
+	for _, region := range regionNames {
+		each = append(each, device.Token{Epoch: 1, Bytes: world.MintFor(homeOf(region)).Marshal()})
+	}
+	return each
+})
+
+// A story is one device's life in one fleet, whose lock guards it too.
+type story struct {
+	*fleet
+	dice    *rand.Rand
+	allowed []string // regions, best first
+	config  *blindlot.Config
+	storage blindlot.Storage
+	client  *blindlot.Client
+
+	chats        []*chat
+	opened       int // chats, ever
+	failures     int // of calls that the user did not stop
+	draws        []client.Draw
+	stopAtSeal   context.CancelFunc
+	lines        []string
+	broken       string // the first rule that was
+	lacksTokens  bool   // as the present call began
+	undisturbed  bool   // the present call has had a signal and a sign-in
+	everHadFault bool
+}
+
+// A chat is a named one that has had a seat.
+type chat struct {
+	name, model string
+	seat        uint32
+	moves       int
+	began, used time.Time
+}
+
+func newStory(seed uint64) *story {
+	dice := rand.New(rand.NewPCG(seed, 0))
+	s := &story{fleet: newFleet(dice), dice: dice, storage: blindlot.MemoryStorage(), stopAtSeal: func() {}}
+	root := must(json.Marshal(s.Root))
+	config := fmt.Appendf(root[:len(root)-1], `,"account_token":%q}`, world.Account)
+	if s.allowed = slices.Clone(s.regions); dice.IntN(2) == 0 {
+		dice.Shuffle(len(s.allowed), func(i, j int) { s.allowed[i], s.allowed[j] = s.allowed[j], s.allowed[i] })
+		s.allowed = s.allowed[:max(1, len(s.allowed)-pick(dice, 0, 0, 0, 1))]
+		config = world.Allow(config, s.allowed...)
+	}
+	s.config = must(blindlot.ParseConfig(config))
+	for _, p := range s.table.Pools {
+		s.note("pool %s serves %s, shifts %v", p.Name, p.Models, p.Shifts != nil)
+	}
+	s.note("the app allows %s, and a trip takes %v", s.allowed, s.trip)
+	return s
+}
+
+func (s *story) note(format string, args ...any) {
+	s.lines = append(s.lines, s.now().UTC().Format("15:04:05.000 ")+fmt.Sprintf(format, args...))
+}
+
+// await lets the servers work while the story waits for something.
+func (s *story) await(wait func()) {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	wait()
+	synctest.Wait()
+}
+
+// pause is time in which the app is awake. It outlasts what a call leaves in the background, and a view that may be drawn from.
+func (s *story) pause() { s.await(func() { time.Sleep(6 * time.Second) }) }
+
+func (s *story) play() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.restart()
+	if s.dice.IntN(4) == 0 {
+		s.spendRedraws()
+	}
+	if s.dice.IntN(4) > 0 {
+		s.openChat()
+	}
+	for step := 0; step < stepsEach && s.broken == ""; step++ {
+		pick(s.dice,
+			s.openChat, s.openChat, s.openChat, s.goOn, s.goOn, s.goOn, s.prepareAndWait, s.restart, s.sleep, s.sleep,
+			s.failRegion, s.failRegion, s.failRegion, s.mendRegion, s.mendRegion, s.mendRegion, s.loseSeat,
+			pick(s.dice, s.moveSeat, s.moveSeat, s.swapModels, s.coldStart, s.spendRedraws, s.pressAndStop),
+		)()
+	}
+	s.checkBounds()
+	s.await(func() {
+		s.client.Close()
+		time.Sleep(time.Minute)
+	})
+}
+
+func (s *story) restart() {
+	if s.client != nil {
+		s.note("the app restarts")
+		s.await(func() { s.client.Close() })
+	}
+	locked := func(do func()) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		do()
+	}
+	opts := blindlot.Options{Storage: s.storage, Transport: s.fleet}
+	opts.Now = func() (now time.Time) {
+		locked(func() { now = s.now() })
+		return now
+	}
+	opts.AccountToken = func(context.Context) (_ string, err error) {
+		locked(func() {
+			if time.Now().Before(s.noSignIn) {
+				err = errors.New("the sign-in service is down")
+			}
+		})
+		return world.Account, err
+	}
+	watcher := &client.Watcher{
+		Draw: func(_ context.Context, d client.Draw) {
+			locked(func() {
+				s.draws = append(s.draws, d)
+				s.note("  draw %+v", d)
+			})
+		},
+		Seal: func(context.Context, client.Seal) { locked(func() { s.stopAtSeal() }) },
+	}
+	construct := client.NewWatched.(func(*blindlot.Config, blindlot.Options, *client.Watcher) (*blindlot.Client, error))
+	s.client = must(construct(s.config, opts, watcher))
+}
+
+func (s *story) change(change func(*device.State)) {
+	s.await(func() {
+		device.Update(context.Background(), s.storage, func(st *device.State) error {
+			change(st)
+			return nil
+		})
+	})
+}
+
+func (s *story) spendRedraws() {
+	s.note("the device has no redraws")
+	s.change(func(st *device.State) { st.Draws.Restored() })
+}
+
+func (s *story) sleep() {
+	s.pause()
+	s.slept += pick(s.dice, 0, 40*time.Second, 3*time.Minute, 12*time.Minute, 35*time.Minute, 2*time.Hour, 11*time.Hour)
+}
+
+// model returns one that an allowed region serves.
+func (s *story) model() string {
+	return pick(s.dice, slices.DeleteFunc(slices.Clone(s.table.Pools), func(p pool.Pool) bool { return !slices.Contains(s.allowed, p.Region) })...).Models[0]
+}
+
+// prepareAndWait leaves a draw pinned, and the phone asleep.
+func (s *story) prepareAndWait() {
+	ctx := blindlot.WithModel(context.Background(), s.model())
+	s.note("the app prepares, and refreshes")
+	s.stock(true)
+	s.await(func() {
+		s.client.PrepareContext(ctx)
+		time.Sleep(time.Second)
+		s.client.Refresh(ctx)
+		time.Sleep(20 * time.Second)
+	})
+	s.sleep()
+}
+
+func (s *story) failRegion() {
+	s.pause()
+	region, c, closed := pick(s.dice, append(s.allowed[:1:1], s.regions...)...), pick(s.dice, faults...), s.dice.IntN(3) == 0
+	s.note("%s is %s, closed %v", region, c, closed)
+	if s.conditions[region], s.everHadFault = c, true; closed {
+		s.setSeats(manifest.Out, s.seatsIn(region)...)
+	}
+}
+
+// coldStart has a region's nodes down, and as many of them evicted as the floor allows.
+func (s *story) coldStart() {
+	s.pause()
+	seat := s.someSeat()
+	p := s.poolOf(seat)
+	s.note("%s starts cold", p.Region)
+	s.conditions[p.Region], s.everHadFault = deadNodes, true
+	for _, seat := range append([]attest.Seat{attest.Seat(seat)}, p.Roster.Seats()...) {
+		if s.spare(p, s.now()) > 0 {
+			s.setSeats(manifest.Out, seat)
+		}
+	}
+}
+
+func (s *story) mendRegion() {
+	s.pause()
+	region := pick(s.dice, s.regions...)
+	s.note("%s is well", region)
+	s.conditions[region] = well
+	s.setSeats(manifest.Live, s.seatsIn(region)...)
+	for _, seat := range s.seatsIn(region) {
+		delete(s.dead, uint32(seat))
+	}
+}
+
+// someSeat returns the newest chat's, if there is one.
+func (s *story) someSeat() uint32 {
+	seat := s.dice.Uint32N(uint32(poolSeats * len(s.table.Pools)))
+	if len(s.chats) > 0 {
+		seat = s.chats[len(s.chats)-1].seat
+	}
+	return seat
+}
+
+func (s *story) loseSeat() {
+	s.pause()
+	seat, evicted := s.someSeat(), s.dice.IntN(2) == 0
+	s.note("seat %d dies, evicted %v", seat, evicted)
+	if s.dead[seat], s.everHadFault = true, true; evicted {
+		s.setSeats(manifest.Out, attest.Seat(seat))
+	}
+}
+
+func (s *story) moveSeat() {
+	s.pause()
+	seat, to := attest.Seat(s.someSeat()), s.dice.IntN(len(s.table.Pools))
+	from := s.table.Pools.Of(seat)
+	if from == to || s.table.Pools[from].Roster.Len() < poolSeats {
+		return
+	}
+	s.note("seat %d moves to pool %s", seat, s.table.Pools[to].Name)
+	s.everHadFault = true
+	s.approve(func(pools pool.List) {
+		pools[from].Roster = pools[from].Roster.Without(manifest.NewRoster(seat))
+		pools[to].Roster = manifest.NewRoster(append(pools[to].Roster.Seats(), seat)...)
+	})
+}
+
+// swapModels has two pools exchange theirs. A model whose first choice changes draws afresh, so the story's chats end.
+func (s *story) swapModels() {
+	s.pause()
+	a, b := s.dice.IntN(len(s.table.Pools)), s.dice.IntN(len(s.table.Pools))
+	s.note("pools %s and %s swap models", s.table.Pools[a].Name, s.table.Pools[b].Name)
+	s.approve(func(pools pool.List) { pools[a].Models, pools[b].Models = pools[b].Models, pools[a].Models })
+	s.chats, s.everHadFault = nil, true
+}
