@@ -26,7 +26,7 @@ type chatKey struct{}
 // with a draw of its own. So give each chat a name, and keep it for every turn and retry. An empty name is none.
 //
 // The name stays on the device, which stores only a keyed digest of it. Without one the client recognises a chat by its
-// history, and where it cannot tell a retry from a new chat it pays a redraw, or refuses with [SteeringSuspected].
+// history, and where it cannot tell a retry from a new chat it pays a redraw, or refuses with [SameWords].
 func WithChat(ctx context.Context, name string) context.Context {
 	return context.WithValue(ctx, chatKey{}, name)
 }

@@ -86,7 +86,7 @@ func (c *Client) Stream(ctx context.Context, question []byte) (*Stream, error) {
 
 // Prepare gets ready for a question, so that one asked in the next 20 seconds takes a single round trip.
 // Call it when the chat screen opens and while the user types, as often as is convenient.
-// It returns at once and reports nothing. It prepares for the model of the last chat request.
+// It returns at once and reports nothing. It prepares for the model of the last request.
 func (c *Client) Prepare() { c.PrepareContext(context.Background()) }
 
 // PrepareContext is Prepare, with ctx's values passed to the Transport and to AccountToken.
@@ -97,8 +97,11 @@ func (c *Client) PrepareContext(ctx context.Context) {
 
 // PrepareAsk is Prepare for a large question, such as a photo, that Ask or Stream will probably be given.
 // It uploads the question now, under a key that stays on the device unless the question is then asked.
-func (c *Client) PrepareAsk(question []byte) {
-	c.client.PrepareDraft(context.Background(), client.Question{Body: question})
+func (c *Client) PrepareAsk(question []byte) { c.PrepareAskContext(context.Background(), question) }
+
+// PrepareAskContext is PrepareAsk for the model and the chat that ctx names. Give it the context that the question will have.
+func (c *Client) PrepareAskContext(ctx context.Context, question []byte) {
+	c.client.PrepareDraft(ctx, c.plain(ctx, question))
 }
 
 // PrepareChat is PrepareAsk for the draft of a chat completion request. It uploads the draft's largest photo,
@@ -115,8 +118,9 @@ func (c *Client) Refresh(ctx context.Context) error { return c.client.Refresh(ct
 
 // Refill fetches tokens now, unless the wallet holds a whole batch and its reserve for the coming days. The client refills by itself, later.
 // An app that calls Refill from a background job moves that work off peak, and away from the time of any question.
+// The tokens are for the region of the model that ctx names, or else of the last request.
 // While the service is overloaded it fails with [Busy].
-func (c *Client) Refill(ctx context.Context) error { return c.client.Refill(ctx) }
+func (c *Client) Refill(ctx context.Context) error { return c.client.RefillFor(ctx, modelName(ctx)) }
 
 // NetworkChanged drops idle connections and transport tickets. An app that is told of a new network should call it,
 // so that no relay can follow the device from one to the other. Answers that are under way go on by themselves.

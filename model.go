@@ -11,7 +11,7 @@ import (
 
 type modelKey struct{}
 
-// WithModel returns a context whose questions, and [Client.PrepareContext], are for the model of that name.
+// WithModel returns a context whose questions, preparations and [Client.Refill] are for the model of that name.
 // A request that names a model itself outranks it. With neither, a question is for the first pool's first model.
 //
 // A fleet with one pool answers to any name. One with several fails any that they do not list with [UnknownModel].

@@ -72,7 +72,7 @@ var attackScenes = []scene{
 		name: "vetoed draws", fields: attack(workload.VetoedDraws, 4, ""), targets: 10,
 		builds: []build{{{
 			name: "a veto is free", shows: shows(breaks(check.UnfairDraws, "redraws for")),
-			file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.Pick = pick", broken: "if !barred { s.Budget -= Unit }; tie.Pick = pick",
+			file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.reseat(pick)", broken: "if !barred { s.Budget -= Unit }; tie.reseat(pick)",
 		}}},
 	},
 	{
@@ -83,8 +83,8 @@ var attackScenes = []scene{
 		builds: []build{
 			{{
 				name: "redraws are free", shows: shows(breaks(check.UnfairDraws, "redraws for"), missed(workload.TargetQuestionExposure)),
-				file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.Pick = pick\n\ttie.BarredSince = time.Time{}\n\ttie.Moves++",
-				broken: "tie.Pick = pick; tie.BarredSince = time.Time{}",
+				file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.reseat(pick)\n\ttie.Moves++",
+				broken: "tie.reseat(pick)",
 			}},
 			{{
 				name: "half of all draws go to the compromised seat", shows: shows(missed(workload.TargetAttemptExposure)),

@@ -5,7 +5,7 @@ const refusals = [
 
 const codes = [
   ...refusals,
-  "offline", "unavailable", "busy", "steering-suspected", "interrupted", "unauthorized", "quota-exceeded", "too-large", "rejected",
+  "offline", "unavailable", "busy", "steering-suspected", "same-words", "interrupted", "unauthorized", "quota-exceeded", "too-large", "rejected",
   "unknown-model", "truncated", "empty-answer", "model-failed", "storage-failed", "invalid-config", "canceled",
 ] as const;
 

@@ -52,7 +52,7 @@ func (c *Call) Chunk(now Time, r *Request, chunk seal.Chunk) (content []byte, mo
 		return nil, true
 	}
 	if r.Server != c.requests.relay || chunk.Last {
-		c.served(now, r.Server)
+		c.served(now, r)
 	}
 	if c.attempt.state == attemptSealed {
 		c.attempt.state = attemptStarted

@@ -29,11 +29,13 @@ type heldToken struct {
 	device.Token
 	state tokenState
 	home  pool.Tag // of that token, or of the one that is awaited
+	// noAccount says that there is none because the app's own sign-in has failed.
+	noAccount bool
 }
 
 // GotToken reports the token that TakeToken asked for.
 func (c *Call) GotToken(t device.Token) {
-	c.token = heldToken{t, tokenUnused, wallet.HomeOf(t)}
+	c.token = heldToken{Token: t, state: tokenUnused, home: wallet.HomeOf(t)}
 	c.machine.GotToken()
 }
 
@@ -43,6 +45,7 @@ func (c *Call) NoToken(now Time, fault question.Fault) {
 		// The operator has seen the seat and refused a token, and must not now choose what the user is told.
 		fault.Err = Errorf(Unavailable, "a token was refused, and no issuer gave another")
 	}
+	_, c.token.noAccount = errors.AsType[*wallet.AccountError](fault.Err)
 	c.machine.NoToken(now.Steady, c.facts(now), fault)
 }
 
@@ -57,7 +60,7 @@ func (c *Call) UnusedTokens() []device.Token {
 // dropToken follows a change of the call's region, where its token is worth nothing.
 func (c *Call) dropToken() {
 	c.dropped, c.token = c.UnusedTokens(), heldToken{home: c.route.region.Home}
-	c.machine.DropToken()
+	c.machine.Rerouted()
 }
 
 // Listed reports whether a token that has not left may still do so, under the newest manifest.

@@ -155,6 +155,7 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 		case question.Admit:
 			c.admit(now, action.Bundle)
 		case question.TakeToken:
+			put(&c.device.regions.awaitingTokens, c, true)
 			return TakeToken{action, c.seat.named}, time.Time{}
 		case question.Seal:
 			c.seal(now, action)
@@ -171,7 +172,12 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 				return nil, c.wait(action)
 			}
 		case question.Done:
-			return c.finish(action.Err), time.Time{}
+			if action.Err == nil || !c.lookElsewhere(now) {
+				return c.finish(action.Err), time.Time{}
+			}
+			if len(c.queue) == 0 && c.machine.BlamesRegion() {
+				return nil, now.Steady.Add(probePoll)
+			}
 		}
 	}
 }
@@ -212,7 +218,11 @@ func (c *Call) finish(err error) Done {
 		c.release(r)
 	}
 	c.requests.open = nil
-	return Done{publicError(err)}
+	delete(c.device.regions.awaitingTokens, c)
+	if err = publicError(err); CodeOf(err) == Offline && !c.route.troubled.IsZero() && !c.device.regions.replied.Before(c.route.troubled) {
+		err = &Error{Unavailable, veiled{"the question's region is out of reach, while another answers", causeOf(err)}}
+	}
+	return Done{err}
 }
 
 // Abort has the call end with cause, or if that is nil with its Reason. The driver goes on until Next returns Done.

@@ -34,9 +34,9 @@ type Device struct {
 	clock   clock
 	regions regions
 	routes  routes
-	sharing sharing
+	sharing map[string]*sharing // by region
 	kept    kept
-	// lastModel is that of the last chat request, which the next is likely to name too.
+	// lastModel is that of the last request, which the next is likely to name too.
 	lastModel string
 
 	asking     int // calls from Ask that are not closed

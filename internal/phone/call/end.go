@@ -1,6 +1,7 @@
 package call
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/wallet"
 )
 
 // This file decides what is recorded of a question's end. The record follows what the app was told, since that decides
@@ -101,7 +103,7 @@ func (c *Call) ending(e Ending) draw.Ending {
 	switch {
 	case c.answer.state == answerRefused && code != Canceled && code != Interrupted:
 		return draw.Settled
-	case !c.requests.reached || code == StorageFailed || hasty:
+	case !c.requests.reached || code == StorageFailed || hasty || c.token.noAccount && c.machine.Attempts() == 0:
 		return draw.Abandoned
 	default:
 		return draw.Unanswered
@@ -113,6 +115,8 @@ func (e Ending) Err(alarm draw.Alarm) error {
 	switch failure := e.Failure; {
 	case failure == nil:
 		return nil
+	case errors.As(failure, new(*wallet.AccountError)):
+		return failure
 	case alarm.Raised() && (failure.Code == Unavailable || failure.Code == Busy):
 		// A claim of overload cannot be told from a lie, so it must not choose the code.
 		return Errorf(SteeringSuspected, "many questions have gone unanswered, this one as %w: %w", failure.Code, failure.Err)

@@ -27,6 +27,7 @@ const (
 	Unavailable       Code = "unavailable"
 	Busy              Code = "busy"
 	SteeringSuspected Code = "steering-suspected"
+	SameWords         Code = "same-words"
 	Interrupted       Code = "interrupted"
 	Unauthorized      Code = "unauthorized"
 	QuotaExceeded     Code = "quota-exceeded"
@@ -66,6 +67,7 @@ var advice = map[Code]string{
 	Unavailable:       "The service did not answer. Ask again in a moment, in the same words.",
 	Busy:              "The service is busy. Ask again in a moment, in the same words.",
 	SteeringSuspected: "Several questions have not got through. Wait a little, then ask again in the same words, which keeps your question most private.",
+	SameWords:         "An earlier question in these words was stopped or did not finish. To keep it private, the app must wait before it asks it again.",
 	Interrupted:       "The answer broke off, so do not rely on it. Ask again, in the same words.",
 	Unauthorized:      "Sign in again.",
 	QuotaExceeded:     "You have used today's questions. Try again tomorrow.",

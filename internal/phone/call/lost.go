@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,34 +24,63 @@ const (
 	// A device sends a region one probe in probeGap at most. While it asks questions, it probes a lost one each retryLost.
 	probeGap  = 500 * time.Millisecond
 	retryLost = 30 * time.Second
+	// probePoll is how often a call that would give up looks for the replies.
+	probePoll = 50 * time.Millisecond
 )
 
 // A doubt is what a call's misses say of its region.
 type doubt struct {
-	// misses is the Machine's last count. The first of them are excused, since the phone may have had no signal.
+	// misses is the last count. The first of them are excused, since the phone may have had no signal.
 	misses, excused int
+	// atIssuers is how many of them were those of a refill that the call waited for. retried is their count when it last went on from its end.
+	atIssuers, retried int
+	asked              []string // the servers that it has probed, the longest ago first
 	// since is when the call first probed. due is when the region will count as lost, or zero while too little speaks against it.
 	since, due time.Time
 }
 
+func (c *Call) misses() int { return c.machine.Misses() + c.route.doubt.atIssuers }
+
+// isLost reports whether the device has lost a region, or the call has left it. A region's relays may answer probes while it serves nobody.
+func (c *Call) isLost(region string) bool {
+	return c.device.regions.isLost(region) || slices.Contains(c.route.left, region)
+}
+
 // judgeRegion probes other regions once the call's own fails it, and later marks that one as lost.
 func (c *Call) judgeRegion(now Time) {
-	d, misses := &c.route.doubt, c.machine.Misses()
-	if misses < d.misses || len(c.route.others) == 0 {
-		*d = doubt{misses: misses}
+	d := &c.route.doubt
+	if c.token.state == tokenUnused {
+		d.atIssuers = 0
+		delete(c.device.regions.awaitingTokens, c)
 	}
-	if misses > d.misses {
+	switch misses := c.misses(); {
+	case misses < d.misses:
+		*d, c.route.troubled = doubt{misses: misses, atIssuers: d.atIssuers}, time.Time{}
+	case misses > d.misses:
 		d.misses = misses
 		c.weighMiss(now)
 	}
-	if d.due.IsZero() || now.Steady.Before(d.due) || c.machine.Hearing() {
-		return
+	if len(c.route.others) == 0 {
+		d.due = time.Time{}
 	}
-	*d = doubt{misses: misses}
-	loss := device.Loss{Region: c.route.region.Name, Tried: now.Wall}
+	if !d.due.IsZero() && !now.Steady.Before(d.due) && !c.machine.Hearing() {
+		c.loseRegion(now)
+	}
+}
+
+// loseRegion marks the call's own as lost, and so any other that has given it no view.
+func (c *Call) loseRegion(now Time) {
+	r := &c.route
+	lost := []string{r.region.Name}
+	if !c.device.regions.heardSince(r.doubt.since, r.viewsFrom) {
+		lost = append(lost, r.viewsFrom.Name)
+	}
+	r.doubt = doubt{misses: c.machine.Misses()}
 	c.enqueue(&Update{call: c, change: func(_ Time, st *device.State, _ *Snapshot) *Snapshot {
-		Regain(st, loss.Region)
-		st.Lost = append(st.Lost, loss)
+		for _, name := range lost {
+			c.device.Regain(st, name)
+			st.Lost, r.left = append(st.Lost, device.Loss{Region: name, Tried: now.Wall}), putLast(r.left, name)
+		}
 		return nil
 	}, then: func(_ Time, err error) {
 		if err == nil {
@@ -59,19 +89,68 @@ func (c *Call) judgeRegion(now Time) {
 	}})
 }
 
+func putLast(list []string, s string) []string {
+	return append(slices.DeleteFunc(list, func(other string) bool { return other == s }), s)
+}
+
+// lookElsewhere reports whether a call whose region has made it give up goes on, since another has answered or yet may.
+func (c *Call) lookElsewhere(now Time) bool {
+	r, d := &c.route, &c.route.doubt
+	if c.goal == question.Issue || c.misses() == 0 || !c.machine.BlamesRegion() || !now.Steady.Before(c.Limit()) || slices.Contains(r.left, r.viewsFrom.Name) {
+		return false
+	}
+	switch unheard := c.probeOthers(now); {
+	case !c.device.regions.heardSince(d.since, r.others...):
+		return unheard && now.Steady.Sub(d.since) < FarewellLimit
+	case !d.due.IsZero():
+		c.loseRegion(now)
+	case d.retried == d.misses:
+		return false
+	default:
+		d.retried = d.misses // The phone may have had no signal until now.
+		c.machine.TryAgain()
+	}
+	return true
+}
+
+// probeOthers probes each allowed region that has not answered since the doubt began, and reports whether there is one.
+// It passes over none for what the device's view says of its pools, since the reply may be a newer view.
+func (c *Call) probeOthers(now Time) (unheard bool) {
+	r, d := &c.route, &c.route.doubt
+	if d.since.IsZero() {
+		d.since, d.excused, r.troubled = now.Steady, d.misses, cmp.Or(r.troubled, now.Steady)
+	}
+	for _, other := range c.device.regions.allowed {
+		own := other.Home == r.region.Home
+		if (!own || other.Home != r.viewsFrom.Home) && !c.device.regions.heardSince(d.since, other) {
+			unheard = true
+			c.probe(now, other, own || slices.ContainsFunc(r.others, func(o Region) bool { return o.Home == other.Home }))
+		}
+	}
+	return unheard
+}
+
+func (rs *regions) heardSince(t time.Time, regions ...Region) bool {
+	return !t.IsZero() && slices.ContainsFunc(regions, func(r Region) bool { return !rs.heard[r.Name].Before(t) })
+}
+
 func (c *Call) weighMiss(now Time) {
 	d := &c.route.doubt
+	if c.goal == question.Issue {
+		// Only this call can tell the issuers' failures from those of the app's own sign-in.
+		for waiting := range c.device.regions.awaitingTokens {
+			if waiting.route.region.Home == c.route.region.Home {
+				waiting.route.doubt.atIssuers++
+				waiting.driver.Wake()
+			}
+		}
+		return
+	}
 	if d.misses < probeAfter {
 		return
 	}
-	if d.since.IsZero() {
-		d.since, d.excused = now.Steady, d.misses
-	}
-	if !slices.ContainsFunc(c.route.others, func(r Region) bool { return !c.device.regions.heard[r.Name].Before(d.since) }) {
+	if c.probeOthers(now); !c.device.regions.heardSince(d.since, c.route.others...) {
 		d.excused = d.misses
-		for _, other := range c.route.others {
-			c.probe(now, other)
-		}
 		return
 	}
 	c.machine.Online()
@@ -88,31 +167,40 @@ func (c *Call) weighMiss(now Time) {
 type Probe struct {
 	Request *Request
 	Region  string
+	regains bool // the call could use the region, and wants more than its view
 }
 
-func (c *Call) probe(now Time, r Region) {
+func (c *Call) probe(now Time, r Region, regains bool) {
 	if rs := &c.device.regions; now.Steady.Sub(rs.probed[r.Name]) >= probeGap {
 		put(&rs.probed, r.Name, now.Steady)
 		if x := c.Aside(now, question.ViewOnly); x != nil {
-			x.Server = c.choose(now, r.ViewSources(), "", nil)
-			c.enqueue(Probe{x, r.Name})
+			x.Server = c.choose(now, r.ViewSources(), "", c.route.doubt.asked)
+			c.route.doubt.asked = putLast(c.route.doubt.asked, x.Server)
+			c.enqueue(Probe{x, r.Name, regains})
 		}
 	}
 }
 
-// Probed takes a probe's reply, which it does not store. If it returns true, the driver must Regain the region in the stored state.
+// Probed takes a probe's reply, by which calls are routed but nothing is drawn.
+// If it returns true, the driver must Regain the region in the stored state.
 // A region whose view has expired, or is behind the device's, is cut off from the log, and could serve no question.
 func (d *Device) Probed(now Time, p Probe, o *Offer) (regained bool) {
-	if _, err := d.verifier.VerifyCosigned(d.latest.memory, o.Data, now.Wall); err != nil {
+	d.regions.replied = now.Steady
+	shown, err := d.verifier.VerifyCosigned(d.latest.memory, o.Data, now.Wall)
+	if err != nil {
 		return false
 	}
 	put(&d.regions.heard, p.Region, now.Steady)
-	return d.regions.isLost(p.Region)
+	if last := d.regions.shown; last == nil || last.Checkpoint().Size <= shown.Drawable().Checkpoint().Size {
+		d.regions.shown = shown.Drawable()
+	}
+	return p.regains && d.regions.isLost(p.Region)
 }
 
 // Regain lets new chats be drawn in a region again.
-func Regain(st *device.State, region string) {
+func (d *Device) Regain(st *device.State, region string) {
 	st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Region == region })
+	d.regions.lost = slices.Clone(st.Lost) // A call that waits for a silent region makes no Update.
 }
 
 // retryLost probes the lost regions that are due, as a question begins. It forgets a loss that is older than any view
@@ -123,7 +211,7 @@ func (c *Call) retryLost(now Time, st *device.State) {
 		for i, l := range st.Lost {
 			if l.Region == r.Name && !within(retryLost, l.Tried, now) {
 				st.Lost[i].Tried = now.Wall
-				c.probe(now, r)
+				c.probe(now, r, true)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
@@ -26,8 +27,8 @@ func (s *Snapshot) Scarce(p draw.Pick) bool {
 	return 2*running < in.LiveSeats()
 }
 
-// Follow implements draw.Manifest.
-func (s *Snapshot) Follow(p draw.Pick) (draw.Pick, bool) {
+// follow is draw.Manifest's Follow, for a seat in any pool.
+func (s *Snapshot) follow(p draw.Pick) (draw.Pick, bool) {
 	in, next := s.drawable.Of(attest.Seat(p.Seat)), p
 	state, release := in.Seat(attest.Seat(p.Seat))
 	next.Release = release
@@ -53,7 +54,7 @@ func (c *Call) lot(s *Snapshot) lot {
 	rs, pools := &c.device.regions, s.drawable.Pools()
 	l := lot{Snapshot: s, device: c.device, serving: rs.serving(s.root, pools, c.question.Model)}
 	for _, place := range l.serving {
-		better := l.from == nil || rs.isLost(l.from.Pool().Region) && !rs.isLost(pools[place].Region)
+		better := l.from == nil || c.isLost(l.from.Pool().Region) && !c.isLost(pools[place].Region)
 		if better && s.drawable.In(place).MeetsFloor() {
 			l.from = s.drawable.In(place)
 		}
@@ -119,5 +120,38 @@ func (l lot) Follow(p draw.Pick) (draw.Pick, bool) {
 	if !slices.Contains(l.serving, l.drawable.Pools().Of(attest.Seat(p.Seat))) {
 		return p, false
 	}
-	return l.Snapshot.Follow(p)
+	return l.follow(p)
+}
+
+// An eachLot is a snapshot as all of a device's draws see it. It implements draw.Manifest.
+type eachLot struct {
+	*Snapshot
+	device *Device
+}
+
+// Follow bars a seat whose pool serves none of the models that it may have been drawn for.
+func (e eachLot) Follow(p draw.Pick) (draw.Pick, bool) {
+	pools := e.drawable.Pools()
+	if len(pools) > 1 && !slices.ContainsFunc(pools.Models(), func(model string) bool {
+		serving := e.device.regions.serving(e.root, pools, model)
+		return slices.Contains(serving, pools.Of(attest.Seat(p.Seat))) && poolID(pools, serving[0]) == p.Pool
+	}) {
+		return p, false
+	}
+	return e.follow(p)
+}
+
+// offShift reports whether a draw is pinned at a seat that the app team's schedule has out of service at a time.
+func (d *Device) offShift(s *Snapshot, h *draw.Held, at time.Time) bool {
+	if h == nil || !h.Pinned {
+		return false
+	}
+	last, seat := s.drawable, attest.Seat(h.Seat)
+	if last == nil {
+		if last, _ = s.memory.Recall(d.shipped); last == nil {
+			return false
+		}
+	}
+	p := last.Pools()[last.Pools().Of(seat)]
+	return p.Roster.Has(seat) && !p.At(at).Roster.Has(seat)
 }

@@ -56,12 +56,10 @@ type Plan struct {
 func (p Plan) HasPhoto() bool { return p.photo != nil }
 
 // Plans returns what Prepare should try in turn: a draw for a new question, and the seat of the newest chat for its
-// next turn. An empty model stands for that of the last chat.
+// next turn. An empty model stands for that of the last request.
 // draft may be nil. If it is not, Plans claims from st, which must then be a copy that is never stored.
 func (d *Device) Plans(now Time, st *device.State, model string, draft *Draft) (plans []Plan) {
-	if draft == nil {
-		model = cmp.Or(model, d.lastModel)
-	}
+	model = cmp.Or(model, d.lastModel)
 	draws := &st.Draws
 	memory, _ := view.ParseMemory(st.Trust.Memory) // The preparation's first Update meets the error again.
 	pool, known := d.firstChoice(memory.Pools(), model)
@@ -194,7 +192,7 @@ func (c *Call) followPreparation(now Time, r *request, s question.Send) bool {
 	switch {
 	case c.goal != question.Answer || p == nil:
 		return false
-	case s.Need == question.Bundle && !c.prepared.followedBundle && !s.WithView:
+	case s.Need == question.Bundle && !c.prepared.followedBundle && !s.WithView && c.seat.recipient == nil:
 		c.prepared.followedBundle = true
 	case s.Need == question.Part && c.prepared.followsUpload:
 		c.prepared.followsUpload = false

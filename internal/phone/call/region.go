@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/view"
 )
 
 // This file decides which region's servers a call uses. A question uses only its seat's, and no call any that the app does not allow.
@@ -27,6 +29,10 @@ type regions struct {
 	lost    []device.Loss // as in the last state
 	// probed and heard hold, by the steady clock, when each was last sent a probe and when it last answered one.
 	probed, heard map[string]time.Time
+	replied       time.Time      // when any last gave a view, good or bad
+	shown         *view.Drawable // the newest that a probe has brought, or nil
+	// awaitingTokens holds the calls that have asked for one, and have yet to get it.
+	awaitingTokens map[*Call]bool
 }
 
 // Allow confines a new Device to some regions, best first.
@@ -79,18 +85,21 @@ func (rs *regions) serving(root *trustroot.Root, pools pool.List, model string) 
 }
 
 // choices returns the regions in which a request for a model could be drawn, best first and lost ones last. It is never empty.
-func (rs *regions) choices(s *Snapshot, model string) (choices []Region) {
-	allowed, pools := rs.under(s.root), s.memory.Pools()
+func (rs *regions) choices(s *Snapshot, model string, isLost func(string) bool) (choices []Region) {
+	allowed, pools, newest := rs.under(s.root), s.memory.Pools(), s.drawable
+	if rs.shown != nil && cmp.Or(cmp.Compare(rs.shown.Checkpoint().Size, s.memory.Checkpoint().Size), rs.shown.Time().Compare(s.memory.Time())) > 0 {
+		newest = rs.shown
+	}
 	switch {
 	case len(allowed) == 0:
 		return []Region{{}}
 	case len(allowed) == 1:
 		return allowed
-	case s.drawable != nil:
-		pools = s.drawable.Pools()
+	case newest != nil:
+		pools = newest.Pools()
 	}
 	for _, place := range rs.serving(s.root, pools, model) {
-		if pools != nil && (s.drawable == nil || s.drawable.In(place).MeetsFloor()) {
+		if pools != nil && (newest == nil || newest.In(place).MeetsFloor()) {
 			r, _ := rs.of(s.root, pools, place)
 			choices = append(choices, r)
 		}
@@ -98,12 +107,26 @@ func (rs *regions) choices(s *Snapshot, model string) (choices []Region) {
 	if choices == nil {
 		choices = allowed
 	}
-	sound := slices.DeleteFunc(slices.Clone(choices), func(r Region) bool { return rs.isLost(r.Name) })
+	sound := slices.DeleteFunc(slices.Clone(choices), func(r Region) bool { return isLost(r.Name) })
 	return append(sound, choices...)
 }
 
-// Region returns the one in which the next new chat is likely to be drawn.
-func (d *Device) Region() Region { return d.regions.choices(d.latest, d.lastModel)[0] }
+// Region returns the one in which a model's next new chat is likely to be drawn.
+// No model stands for the last request's, or after a restart for one of the pool that was last drawn for.
+func (d *Device) Region(now Time, st *device.State, model string) Region {
+	s, err := d.load(now, st)
+	if err != nil {
+		s = d.latest // The next call meets the error again.
+	}
+	model = cmp.Or(model, d.lastModel)
+	for _, name := range s.memory.Pools().Models() {
+		if id, known := d.firstChoice(s.memory.Pools(), name); known && id == st.Draws.LastPool() {
+			model = cmp.Or(model, name)
+		}
+	}
+	d.regions.lost = slices.Clone(st.Lost)
+	return d.regions.choices(s, model, d.regions.isLost)[0]
+}
 
 // A route is where a call's requests go.
 type route struct {
@@ -111,6 +134,8 @@ type route struct {
 	region, viewsFrom Region
 	others            []Region // that could serve the call
 	doubt             doubt
+	left              []string  // the regions that the call has found lost
+	troubled          time.Time // when it first probed since it last made progress, or zero
 }
 
 // Region returns the call's present region.
@@ -122,7 +147,7 @@ func (c *Call) Stay(home pool.Tag) { c.route.region.Home = home }
 // reroute brings the call's route up to date with its seat, a view and the device's lost regions.
 func (c *Call) reroute(s *Snapshot) {
 	rs, r := &c.device.regions, &c.route
-	choices := rs.choices(s, c.question.Model)
+	choices := rs.choices(s, c.question.Model, c.isLost)
 	to, seated := choices[0], c.seat.seating.Kind != draw.None
 	allowed := rs.under(s.root)
 	if i := slices.IndexFunc(allowed, func(a Region) bool { return a.Home == r.region.Home }); i >= 0 && (seated || c.goal == question.Issue) {
@@ -134,15 +159,17 @@ func (c *Call) reroute(s *Snapshot) {
 			to = own // A seat that has left every roster may still hold the answer, in the region that the call has.
 		}
 	}
-	if to.Home != r.region.Home {
-		if r.doubt = (doubt{misses: c.machine.Misses()}); !seated && rs.isLost(r.region.Name) {
-			c.machine.RegionLost() // Another call may have found that out.
-		}
+	viewsFrom := to
+	if c.isLost(to.Name) {
+		viewsFrom = choices[0]
 	}
-	r.region, r.viewsFrom, r.others = to, to, r.others[:0]
-	if rs.isLost(to.Name) {
-		r.viewsFrom = choices[0]
+	if viewsFrom.Home != r.viewsFrom.Home && (!r.troubled.IsZero() || rs.isLost(r.viewsFrom.Name)) {
+		c.machine.TryAgain() // A probe or another call has found a better region.
 	}
+	if to.Home != r.region.Home || viewsFrom.Home != r.viewsFrom.Home && viewsFrom.Home == to.Home {
+		r.doubt = doubt{misses: c.machine.Misses()}
+	}
+	r.region, r.viewsFrom, r.others = to, viewsFrom, r.others[:0]
 	for _, other := range choices {
 		if other.Home != to.Home && c.goal != question.Issue {
 			r.others = append(r.others, other)

@@ -119,7 +119,7 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 	}
 	if result.Fault != nil {
 		if r.Need == question.ViewOnly && result.Fault.Cause == question.Overloaded {
-			d.sharing.refused(now, r, *result.Fault)
+			r.sharing.refused(now, r, *result.Fault)
 		}
 		result.Fault.Repeated = repeated
 		c.fail(now, r.ID, c.judge(r.Message, result))
@@ -127,7 +127,7 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 	}
 	c.drop(r.ID)
 	if r.Need != question.Issuer {
-		c.served(now, r.Server)
+		c.served(now, r)
 	}
 	if r.Need == question.Part && c.goal == question.Prepare {
 		c.prepared.work.stored = true
@@ -155,10 +155,10 @@ func (c *Call) vouches(content []byte) bool {
 }
 
 // served notes that a relay has given a good reply.
-func (c *Call) served(now Time, relay string) {
-	c.requests.reached, c.requests.relay = true, relay
-	c.device.routes.last, c.device.routes.lastAt = relay, now.Wall
-	c.device.sharing.forgetRefusals()
+func (c *Call) served(now Time, r *Request) {
+	c.requests.reached, c.requests.relay = true, r.Server
+	c.device.routes.last, c.device.routes.lastAt = r.Server, now.Wall
+	r.sharing.forgetRefusals()
 }
 
 // judge returns a request's fault as far as it is to be believed.

@@ -47,6 +47,8 @@ type Request struct {
 
 	// Meter may be set before the driver lets go of the Device.
 	Meter Meter
+
+	sharing *sharing // of its server's region
 }
 
 // Inner is a binary HTTP request.
@@ -167,6 +169,11 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 		Brief: s.Need == question.ViewOnly || s.Need == question.Bundle,
 		Ask:   joint.Ask{Size: snap.memory.Checkpoint().Size, Root: c.device.latest.root.Version, Guard: s.Guard},
 	}
+	region := c.route.region
+	if s.Need == question.ViewOnly || s.Need == question.Opinion {
+		region = c.route.viewsFrom
+	}
+	x.sharing = c.device.sharingIn(region)
 	if snap.root.Hardware {
 		x.ReplySize = exchange.HardwareReplySize
 	}
@@ -175,14 +182,14 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 	}
 	switch s.Need {
 	case question.Issuer:
-		x.Server = c.choose(now, c.route.region.Issuers, s.Relay, s.Avoid)
+		x.Server = c.choose(now, region.Issuers, s.Relay, s.Avoid)
 	case question.ViewOnly:
 		if err := snap.root.CheckViews(); err != nil {
 			return nil, new(Final(&Error{InvalidConfig, err}))
 		}
-		x.Server, x.ReplySize = c.choose(now, c.route.viewsFrom.ViewSources(), s.Relay, s.Avoid), snap.viewSize()
+		x.Server, x.ReplySize = c.choose(now, region.ViewSources(), s.Relay, s.Avoid), snap.viewSize()
 	default:
-		if failure := c.fillForGateway(now, x, s); failure != nil {
+		if failure := c.fillForGateway(now, x, s, region); failure != nil {
 			return nil, failure
 		}
 	}
@@ -197,7 +204,7 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 }
 
 // fillForGateway makes x a request inside Oblivious HTTP, under the manifest's one gateway key.
-func (c *Call) fillForGateway(now Time, x *Request, s question.Send) *question.Fault {
+func (c *Call) fillForGateway(now Time, x *Request, s question.Send, through Region) *question.Fault {
 	snap, manifest := c.snapshot(), c.device.manifest
 	if snap.drawable != nil {
 		manifest = snap.drawable.Manifest()
@@ -209,10 +216,6 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send) *question.F
 	var err error
 	if x.Gateway, err = encap.ParseKeyConfig(manifest.Gateway.Config); err != nil {
 		return new(Final(Errorf(UpdateApp, "the manifest's gateway key is of an unknown kind")))
-	}
-	through := c.route.region
-	if s.Need == question.Opinion {
-		through = c.route.viewsFrom
 	}
 	x.Server = c.choose(now, through.Relays, s.Relay, s.Avoid)
 	x.Stock = c.device.routes.isStock(now, x.Server)
@@ -334,7 +337,7 @@ func (c *Call) drop(id question.ID) {
 func (c *Call) release(r *request) {
 	switch {
 	case r.carrier == leadsView:
-		c.device.sharing.land()
+		r.flight.of.land()
 	case r.carrier == followsPrepare && r.need == question.Part:
 		r.work.stop()
 	}

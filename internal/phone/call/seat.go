@@ -18,10 +18,11 @@ import (
 
 // seat is where a call stands in the draw.
 type seat struct {
-	seating draw.Seating // of Kind None until the call has a seat
-	draws   int          // seats that a question has held. A preparation holds none
-	redraws int          // that the budget would pay for, as of the last Update
-	named   bool         // a gateway may have seen a seat of the call's
+	seating  draw.Seating // of Kind None until the call has a seat
+	draws    int          // seats that a question has held. A preparation holds none
+	redraws  int          // that the budget would pay for, as of the last Update
+	named    bool         // a gateway may have seen a seat of the call's
+	offShift bool         // the held draw's seat was, as the question was asked
 	// waitsUntil names the wait that is on record while the question has no seat, if there is one.
 	waitsUntil time.Time
 
@@ -60,9 +61,7 @@ func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, he
 	c.question = q
 	c.prepared.span = body[:spec.PartSize]
 	d.asking++
-	if q.Chat {
-		d.lastModel = q.Model
-	}
+	d.lastModel = q.Model
 
 	var seating draw.Seating
 	claim := func(now Time, st *device.State, last *Snapshot) *Snapshot {
@@ -73,7 +72,11 @@ func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, he
 		c.retryLost(now, st)
 		d.kept.keepHeld(Time{now.Steady, asked.Wall}, &st.Draws)
 		if pool, known := d.firstChoice(last.memory.Pools(), q.Model); known {
-			seating = st.Draws.Claim(q.Content.In(pool), asked.Wall)
+			content := q.Content.In(pool)
+			if c.seat.offShift = d.offShift(last, st.Draws.In(pool).Held, asked.Wall); c.seat.offShift {
+				content = content.NeedingView()
+			}
+			seating = st.Draws.Claim(content, asked.Wall)
 		}
 		if seating.Kind == draw.None && c.mayDrawAhead(now, asked.Wall, st, last) {
 			seating = st.Draws.DrawAhead(q.Content, c.lot(last), asked.Wall)
@@ -138,10 +141,15 @@ func (c *Call) draw() {
 	var (
 		seating draw.Seating
 		wait    time.Duration
+		alarmed bool
 		l       lot
 	)
 	c.updateDraws(func(now Time, draws *draw.State, stored *Snapshot) {
 		if l = c.drawable(now, stored); l.from != nil {
+			own := draws.In(l.Pool())
+			if alarmed = own.Alarm.Raised(); c.seat.offShift && c.device.offShift(l.Snapshot, own.Held, l.drawable.Time()) {
+				own.Held = nil
+			}
 			seating, wait = draws.Begin(c.question.Content, l, now.Wall, l.drawable.Time())
 		}
 		if seating.Kind != draw.None {
@@ -154,7 +162,7 @@ func (c *Call) draw() {
 		case seating.Kind != draw.None:
 			c.hold(seating, drawKinds[seating.Kind])
 		case wait > 0:
-			c.machine.Spaced(now.Steady, wait, spacedError(seating, wait.Round(time.Second/10)))
+			c.machine.Spaced(now.Steady, wait, spacedError(seating.Ambiguous && !alarmed, wait.Round(time.Second/10)))
 		case l.from != nil:
 			const words = "%d of %d seats are live, and this device has drawn too many chats from so few"
 			c.fail(now, 0, Final(Errorf(FleetTooSmall, words, l.Live(), l.Roster())))
@@ -164,9 +172,9 @@ func (c *Call) draw() {
 	})
 }
 
-func spacedError(refused draw.Seating, wait time.Duration) error {
-	if refused.Ambiguous {
-		return Errorf(SteeringSuspected, "a request with the same words went unanswered, and this one cannot pay for another node for %v: "+
+func spacedError(sameWords bool, wait time.Duration) error {
+	if sameWords {
+		return Errorf(SameWords, "a request with the same words was stopped or went unanswered, and this one cannot pay for another node for %v: "+
 			"an app that names its chats never waits for this", wait)
 	}
 	return Errorf(SteeringSuspected, "many questions have gone unanswered, and the next new one must wait %v", wait)
@@ -203,7 +211,7 @@ func (c *Call) drawForLater() {
 // move pays for another seat, if the budget allows.
 func (c *Call) move(reserve int) {
 	var (
-		to   draw.Seating
+		to   = c.seat.seating
 		l    lot
 		paid bool
 	)
@@ -211,7 +219,7 @@ func (c *Call) move(reserve int) {
 		if stored.recent(now.Wall) {
 			l = c.lot(stored)
 		}
-		if l.from != nil {
+		if l.from != nil && !c.isLost(l.from.Pool().Region) {
 			to, paid = draws.Move(c.seat.seating, l, reserve, now.Wall)
 		}
 	}, func(now Time) {
@@ -224,6 +232,9 @@ func (c *Call) move(reserve int) {
 		case to.Seat != c.seat.seating.Seat:
 			c.hold(to, Remembered)
 		default:
+			if from := c.route.viewsFrom; c.device.regions.isLost(from.Name) {
+				c.probe(now, from, true) // Every region that could serve is lost, and this one may be back.
+			}
 			c.machine.Stuck(now.Steady, c.facts(now))
 		}
 	})

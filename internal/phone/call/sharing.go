@@ -19,14 +19,21 @@ const (
 	newHold = 100 * time.Millisecond
 )
 
-// sharing is what a device's calls share of their requests for views.
+// sharing is what a device's calls share of their requests for views from one region.
 type sharing struct {
 	// flight is that of the one open request with the carrier leadsView, or nil.
 	flight *flight
 	// refusals holds each server's last for overload, since the last good reply.
 	refusals map[string]sharedRefusal
-	// general speaks for all servers. It is the last that named a wait, once two servers have refused.
+	// general speaks for all its servers. It is the last that named a wait, once two servers have refused.
 	general sharedRefusal
+}
+
+func (d *Device) sharingIn(r Region) *sharing {
+	if d.sharing[r.Name] == nil {
+		put(&d.sharing, r.Name, new(sharing))
+	}
+	return d.sharing[r.Name]
 }
 
 type sharedRefusal struct {
@@ -42,6 +49,7 @@ func (r sharedRefusal) stands(now Time, x *Request, began time.Time) bool {
 
 // A flight is one request for a view.
 type flight struct {
+	of        *sharing
 	server    string
 	over      bool // the request has ended, and any view is stored
 	followers []Driver
@@ -49,7 +57,7 @@ type flight struct {
 
 // shareView lets another call's request or refusal stand for the exchange x, and reports whether it does.
 func (c *Call) shareView(now Time, r *request, x *Request) bool {
-	s, hedge := &c.device.sharing, len(c.requests.open) > 1
+	s, hedge := c.device.sharingIn(c.route.viewsFrom), len(c.requests.open) > 1
 	switch own := s.refusals[x.Server]; {
 	case c.snapshot().doubted(now.Wall):
 		return false // Each server must give its own opinion.
@@ -59,7 +67,7 @@ func (c *Call) shareView(now Time, r *request, x *Request) bool {
 		// A hedge takes no other call's reset: it must see for itself how long one takes, to judge the silence before it.
 		c.fail(now, r.id, own.Fault)
 	case s.flight == nil:
-		s.flight = &flight{server: x.Server}
+		s.flight = &flight{of: s, server: x.Server}
 		r.carrier, r.flight = leadsView, s.flight
 		return false
 	case hedge, c.requests.followedView && len(s.refusals) == 0:
@@ -93,7 +101,7 @@ func (s *sharing) refused(now Time, x *Request, fault question.Fault) {
 	}
 }
 
-// forgetRefusals follows any server's good reply.
+// forgetRefusals follows a good reply from any of the region's servers.
 func (s *sharing) forgetRefusals() {
 	clear(s.refusals)
 	s.general = sharedRefusal{}

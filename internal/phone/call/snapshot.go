@@ -39,7 +39,11 @@ type Snapshot struct {
 	keepsRelease []draw.PoolID
 	// doubtFrom, if it is set, is when a view that no other server confirmed becomes doubtful again.
 	doubtFrom time.Time
+	// lapses, if it is set, is when the view would be doubtful if it came again. The word of its one server then no longer counts.
+	lapses time.Time
 }
+
+func (s *Snapshot) lapsed(now time.Time) bool { return !s.lapses.IsZero() && now.After(s.lapses) }
 
 func (s *Snapshot) doubted(now time.Time) bool {
 	return s.doubtful || !s.doubtFrom.IsZero() && now.After(s.doubtFrom)
@@ -75,7 +79,7 @@ func (d *Device) load(at Time, st *device.State) (*Snapshot, error) {
 	case s.verified != nil:
 		s.drawable = s.verified.Drawable()
 		s.memory = s.verified.Memory()
-		s.doubtful = d.lags(at, s)
+		s.doubtful, s.lapses = d.lags(at, s), d.lagsFrom(at, s)
 	case age < recallAge && !s.fetched.IsZero(): // A view that was refused has no time of fetching.
 		s.drawable, _ = memory.Recall(d.shipped)
 	}
@@ -112,7 +116,7 @@ func (d *Device) lagsFrom(now Time, s *Snapshot) time.Time {
 // recent reports whether s may be drawn from and sealed under at once.
 func (s *Snapshot) recent(now time.Time) bool {
 	age := now.Sub(s.fetched)
-	return s.verified != nil && !s.doubted(now) && 0 <= age && age <= timing.DrawAge
+	return s.verified != nil && !s.doubted(now) && !s.lapsed(now) && 0 <= age && age <= timing.DrawAge
 }
 
 // viewSize returns about how large the next view will be: the last one, and room for a proof and for the fleet to grow.
@@ -130,6 +134,7 @@ func (c *Call) describe(s *Snapshot, now time.Time) question.View {
 		Size:     s.drawable.Checkpoint().Size,
 		Proven:   s.verified != nil,
 		Doubtful: s.doubted(now),
+		Lapsed:   s.lapsed(now),
 		Age:      now.Sub(s.fetched),
 		Cosigned: now.Sub(s.drawable.Time()),
 	}
@@ -140,9 +145,10 @@ func (c *Call) describe(s *Snapshot, now time.Time) question.View {
 	}
 	v.Gateway = s.drawable.GatewayPromised(now) || v.Fresh && v.Age.Abs() <= timing.SealAge
 	if seating := c.seat.seating; seating.Kind != draw.None && v.Fresh && v.Proven {
-		_, allowed := c.lot(s).Follow(seating.Pick)
-		v.Bars = !allowed
-		v.Restarting = v.Bars && s.drawable.Of(c.seat.number()).Returning(c.seat.number(), seating.Release)
+		l, own := c.lot(s), s.drawable.Of(c.seat.number())
+		_, allowed := l.Follow(seating.Pick)
+		v.Bars, v.Leaves, v.AtFloor = !allowed, l.from != own, own.LiveSeats() == own.Pool().Floor()
+		v.Restarting = v.Bars && own.Returning(c.seat.number(), seating.Release)
 		v.Switching = v.Restarting && s.drawable.Manifest().Switching(c.seat.number())
 	}
 	return v

@@ -151,14 +151,15 @@ func (c *Call) store(now Time, st *device.State, last *Snapshot, verified *view.
 	s.doubtful = o.Age > timing.ViewLag || d.lags(now, s)
 	s.keepsRelease = st.Draws.KeepingReleases(now.Wall)
 	d.clock.lower(s.lag())
+	s.lapses = d.lagsFrom(now, s)
 	c.views.unproven = nil
 	if same && s.doubtful && last.recent(now.Wall) {
-		st.Draws.Verified(last, now.Wall, last.drawable.Time())
+		st.Draws.Verified(eachLot{last, d}, now.Wall, last.drawable.Time())
 		return nil
 	}
 	s.stored = d.verifier.Marshal(verified)
 	st.Trust = device.Trust{Fleet: d.shipped.Fleet, Size: size, Memory: s.stored, Fetched: now.Wall}
-	st.Draws.Verified(s, now.Wall, verified.Time())
+	st.Draws.Verified(eachLot{s, d}, now.Wall, verified.Time())
 	return s
 }
 
@@ -181,7 +182,7 @@ func (c *Call) settle(now Time, action question.Settle) {
 		c.saveLead()
 	}
 	settled := *snap
-	settled.doubtful, settled.doubtFrom = false, time.Time{}
+	settled.doubtful, settled.doubtFrom, settled.lapses = false, time.Time{}, time.Time{}
 	if action.Unconfirmed {
 		settled.doubtFrom = d.lagsFrom(now, snap)
 	}

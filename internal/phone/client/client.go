@@ -139,7 +139,7 @@ type Status struct {
 func (c *Client) Status() (Status, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), storageLimit)
 	defer cancel()
-	st, err := device.Read(ctx, c.opts.Storage)
+	refiller, st, err := c.nextRefiller(ctx, "")
 	if err != nil {
 		return Status{}, call.StorageError(err)
 	}
@@ -147,7 +147,7 @@ func (c *Client) Status() (Status, error) {
 	if err != nil {
 		return Status{}, call.StorageError(err)
 	}
-	count, err := c.nextRefiller().CountOf(ctx, &st.Wallet)
+	count, err := refiller.CountOf(ctx, &st.Wallet)
 	if err != nil {
 		return Status{}, call.StorageError(err)
 	}
@@ -182,7 +182,10 @@ func (c *Client) Models(ctx context.Context) (names []string, anyName bool, err 
 const modelsPatience = 3 * time.Second
 
 // Refill fetches tokens now, unless the wallet holds a whole batch and its reserve for the coming days.
-func (c *Client) Refill(ctx context.Context) error {
+func (c *Client) Refill(ctx context.Context) error { return c.RefillFor(ctx, "") }
+
+// RefillFor is Refill for a model's region. No model stands for that of the last request.
+func (c *Client) RefillFor(ctx context.Context, model string) error {
 	return c.pinned(ctx, func(ctx context.Context) error {
 		if askDevice(c, c.device.NeedsAdmission) {
 			return call.Errorf(call.Busy, "the service is overloaded, and tokens that no question needs yet can wait")
@@ -190,7 +193,11 @@ func (c *Client) Refill(ctx context.Context) error {
 		if err := c.refresh(ctx, false); err != nil {
 			return err
 		}
-		if err := c.nextRefiller().Refill(ctx); err != nil {
+		refiller, _, err := c.nextRefiller(ctx, model)
+		if err != nil {
+			return call.StorageError(err)
+		}
+		if err := refiller.Refill(ctx); err != nil {
 			return call.TokenFault(err).Err
 		}
 		return nil

@@ -27,9 +27,14 @@ func (c *Client) refiller(home pool.Tag) *wallet.Refiller {
 	return c.refillers[home]
 }
 
-// nextRefiller returns that of the region in which the next new chat is likely to be drawn.
-func (c *Client) nextRefiller() *wallet.Refiller {
-	return c.refiller(askDevice(c, func(call.Time) pool.Tag { return c.device.Region().Home }))
+// nextRefiller returns that of the region in which a model's next new chat is likely to be drawn, and the state that says so.
+func (c *Client) nextRefiller(ctx context.Context, model string) (_ *wallet.Refiller, state *device.State, err error) {
+	var home pool.Tag
+	err = device.Update(ctx, c.opts.Storage, func(st *device.State) error {
+		c.with(func(now call.Time) { home, state = c.device.Region(now, st, model).Home, st })
+		return nil
+	})
+	return c.refiller(home), state, err
 }
 
 func (c *Client) closeRefillers() {
@@ -49,7 +54,7 @@ func (r *run) probe(p call.Probe) {
 	r.sendAside(p.Request, func(ctx context.Context, o *call.Offer) {
 		if askDevice(c, func(now call.Time) bool { return c.device.Probed(now, p, o) }) {
 			_ = device.Update(ctx, c.opts.Storage, func(st *device.State) error { // or the next probe does it
-				call.Regain(st, p.Region)
+				c.with(func(call.Time) { c.device.Regain(st, p.Region) })
 				return nil
 			})
 		}

@@ -126,11 +126,17 @@ func sampleWithSenders() *State {
 	return s
 }
 
+func sampleOfVersion6() *State {
+	s := sampleWithDebts()
+	s.Draws.Ties[0].FailingSince = at.Add(9 * time.Second)
+	return s
+}
+
 func TestEveryVersionStillOpens(t *testing.T) {
 	for name, want := range map[string]*State{
 		"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sampleOfVersion3(),
 		"state-v4": sampleOfVersion4(), "state-v5": sample(), "state-v5-pools": sampleWithPools(), "state-v5-regions": sampleWithLoss(),
-		"state-v5-debts": sampleWithDebts(), "state-v5-senders": sampleWithSenders(),
+		"state-v5-debts": sampleWithDebts(), "state-v5-senders": sampleWithSenders(), "state-v6": sampleOfVersion6(),
 	} {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		if err != nil {

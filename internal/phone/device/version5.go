@@ -8,9 +8,12 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 )
 
-// addVersion5 writes the fields that follow those of version 2.
-func addVersion5(b *cryptobyte.Builder, s *State) {
+// addVersion6 writes the fields that follow those of version 2. Version 5 lacks only each tie's FailingSince.
+func addVersion6(b *cryptobyte.Builder, s *State) {
 	d := &s.Draws
+	for i := range d.Ties {
+		addTime(b, d.Ties[i].FailingSince)
+	}
 	addList(b, d.Waits, func(b *cryptobyte.Builder, t *time.Time) { addTime(b, *t) })
 	addList(b, d.Greetings, addMark)
 	b.AddUint64(s.Stamp)
@@ -30,9 +33,21 @@ func addExcess(b *cryptobyte.Builder, p *draw.PoolState) {
 	}
 }
 
+func readVersion6(in *cryptobyte.String, s *State) bool {
+	ok := readVersion2(in, s)
+	for i := range s.Draws.Ties {
+		ok = ok && readTime(in, &s.Draws.Ties[i].FailingSince)
+	}
+	return ok && readFields5(in, s)
+}
+
 func readVersion5(in *cryptobyte.String, s *State) bool {
+	return readVersion2(in, s) && readFields5(in, s)
+}
+
+func readFields5(in *cryptobyte.String, s *State) bool {
 	d := &s.Draws
-	ok := readVersion2(in, s) && readList(in, &d.Waits, readTime) && readList(in, &d.Greetings, readMark) &&
+	ok := readList(in, &d.Waits, readTime) && readList(in, &d.Greetings, readMark) &&
 		in.ReadUint64(&s.Stamp) && readExcess(in, &d.PoolState)
 	for i := range d.Ties {
 		ok = ok && readTie5(in, &d.Ties[i])

@@ -27,17 +27,18 @@ type Turn struct {
 
 // Content is what the rules need to know of a question. It is made outside the lock, since a question may be large.
 type Content struct {
-	name    hash   // that the app gave the chat, or zero
-	users   hash   // of all user messages
-	setting hash   // of all other messages
-	all     hash   // of both
-	system  hash   // of the system messages, which tell apart chats that open alike
-	chat    bool   // it has turns, and no name, so its chat is known by its words
-	last    hash   // of the last user message
-	words   []hash // by which that message is known if the app edits it
-	earlier []earlierTurn
-	pool    PoolID
-	sender  hash // of who sent it, or zero if that is not known
+	needsView bool   // see NeedingView
+	name      hash   // that the app gave the chat, or zero
+	users     hash   // of all user messages
+	setting   hash   // of all other messages
+	all       hash   // of both
+	system    hash   // of the system messages, which tell apart chats that open alike
+	chat      bool   // it has turns, and no name, so its chat is known by its words
+	last      hash   // of the last user message
+	words     []hash // by which that message is known if the app edits it
+	earlier   []earlierTurn
+	pool      PoolID
+	sender    hash // of who sent it, or zero if that is not known
 }
 
 // Single describes a question that has no turns, such as Ask's.

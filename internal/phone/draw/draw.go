@@ -19,9 +19,9 @@ const (
 	Unit = 32
 	// MaxBudget is what a new device starts with, and the most that it can hold.
 	MaxBudget = 4 * Unit
-	// MinBudget is how far moves from seats that have long been barred may overdraw the budget.
+	// MinBudget is how far moves from seats that have long been barred or failing may overdraw the budget.
 	MinBudget = -4 * Unit
-	// OverdraftAfter is how long every verified manifest must have barred a seat before a move may overdraw.
+	// OverdraftAfter is how long every verified manifest must have barred a seat, or every try there have failed, before a move may overdraw.
 	OverdraftAfter = 10 * time.Minute
 	// MaxFlight is the longest that the caller may let a question run.
 	MaxFlight = 30 * time.Minute
@@ -123,7 +123,7 @@ func (s *State) Claim(c Content, now time.Time) Seating {
 	r := s.route(c)
 	switch r.step {
 	case openChat:
-		if s.In(c.pool).Held == nil {
+		if s.In(c.pool).Held == nil || c.needsView {
 			return Seating{}
 		}
 		return s.takeHeld(c, now)
@@ -187,7 +187,8 @@ func (s *State) Begin(c Content, lot Lot, now, witnessed time.Time) (Seating, ti
 		return s.open(s.draw(lot, now), tollOf(lot), Free, c, now), 0
 	}
 	s.earn(c.pool, tollOf(lot), now)
-	r.tie.Pick, r.tie.Drawn, r.tie.BarredSince = s.draw(lot, now), s.latest(now), time.Time{}
+	r.tie.reseat(s.draw(lot, now))
+	r.tie.Drawn = s.latest(now)
 	r.tie.Kin = 0 // It keeps its Moves, since it may have met those seats.
 	q := s.seat(r.tie, Later, c, now)
 	q.Kind = Free
@@ -221,7 +222,7 @@ func (s *State) Funds() int { return s.Budget + s.Aside*Unit }
 
 // Move takes a question away from the seat that failed it, and its chat with it. If another question of the chat,
 // or an identical one, has already paid to move, this one follows for nothing. Otherwise it pays for a redraw, provided that the given
-// number of redraws stays in the budget, or that the seat has been barred for long enough to overdraw it.
+// number of redraws stays in the budget, or that the seat has been barred or failing for long enough to overdraw it.
 // Other questions earn budget too, so the chat must also be within its own MaxMoves.
 // The question has not moved if it returns the same seat and false.
 func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seating, paid bool) {
@@ -232,13 +233,19 @@ func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seat
 		q.moves = tie.Moves
 		return q, false
 	}
+	if tie.FailingSince.IsZero() || now.Before(tie.FailingSince) {
+		tie.FailingSince = now
+	}
 	longBarred := !tie.BarredSince.IsZero() && now.Sub(tie.BarredSince) >= OverdraftAfter
-	allowed := s.mayPay(tie, reserve) || longBarred && s.mayOverdraw(tie)
+	// Servers can fail a victim unseen, so that never shows a chat to more seats than it could have paid for.
+	longFailing := now.Sub(tie.FailingSince) >= OverdraftAfter && tie.Moves < MaxMoves
+	allowed := s.mayPay(tie, reserve) || (longBarred || longFailing) && s.mayOverdraw(tie)
 	if !allowed || !s.redraw(tie, lot) {
 		return q, false
 	}
 	for _, other := range s.group(tie.Group) {
-		other.Pick, other.BarredSince, other.Moves = tie.Pick, tie.BarredSince, tie.Moves
+		other.reseat(tie.Pick)
+		other.Moves = tie.Moves
 	}
 	q.Pick = tie.Pick
 	q.moves = tie.Moves
@@ -276,8 +283,7 @@ func (s *State) redraw(tie *Tie, lot Lot) bool {
 		s.In(tie.Pool).Debt += Unit
 	}
 	s.Budget -= Unit
-	tie.Pick = pick
-	tie.BarredSince = time.Time{}
+	tie.reseat(pick)
 	tie.Moves++
 	for i := range s.Ties {
 		if kin := &s.Ties[i]; kin.Kin != 0 && kin.Kin == tie.Kin {

@@ -249,7 +249,7 @@ func TestDrawingAheadSetsARedrawAsideUntilAViewIsVerified(t *testing.T) {
 	p.want(t, 0, 0, Retry)
 }
 
-func TestOnlyASeatBarredForTenMinutesOverdrawsTheBudget(t *testing.T) {
+func TestASeatBarredForTenMinutesOverdrawsTheBudget(t *testing.T) {
 	p := newPhone()
 	p.Budget = 0
 	q := p.want(t, 1, 0, Free)

@@ -57,6 +57,9 @@ func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
 		s.markAnswer(tie, q.content, answer)
 	}
 	tie.Used = s.latest(now)
+	if how == Answered || how == Settled || answer != "" {
+		tie.FailingSince = time.Time{}
+	}
 	switch {
 	case how == Answered:
 		s.In(q.Pool).Alarm.answered(question.Counted)

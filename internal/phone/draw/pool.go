@@ -62,6 +62,16 @@ func (s *State) pools() iter.Seq2[PoolID, *PoolState] {
 	}
 }
 
+// LastPool returns the one that the device last drew for.
+func (s *State) LastPool() (last PoolID) {
+	for id, p := range s.Others {
+		if p.Alarm.LastDraw.After(s.In(last).Alarm.LastDraw) {
+			last = id
+		}
+	}
+	return last
+}
+
 // Alarmed reports whether steering is suspected in any pool.
 func (s *State) Alarmed() bool {
 	for _, p := range s.pools() {

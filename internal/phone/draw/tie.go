@@ -45,10 +45,12 @@ type Tie struct {
 	Used  time.Time // when a turn last began or ended
 	// BarredSince is when the first of an unbroken run of verified manifests barred the seat, or zero.
 	BarredSince time.Time
-	Moves       uint8  // that the chat has paid for
-	Continued   bool   // it has had a later turn
-	Marks       []Mark // by which later turns are known, oldest first
-	Sender      Mark   // of an unnamed chat
+	// FailingSince is when a question first wanted to leave the seat and could not, since the seat last answered, or zero.
+	FailingSince time.Time
+	Moves        uint8  // that the chat has paid for
+	Continued    bool   // it has had a later turn
+	Marks        []Mark // by which later turns are known, oldest first
+	Sender       Mark   // of an unnamed chat
 	// Last is the mark of the newest turn's user message, and Answer that of the newest answer alone. Either may be zero.
 	Last, Answer Mark
 	// Asked is the last Answer that came back in a request. It counts while a question is unanswered,
@@ -253,6 +255,8 @@ func (t *Tie) kin() TieID {
 	t.Kin = cmp.Or(t.Kin, t.ID)
 	return t.Kin
 }
+
+func (t *Tie) reseat(p Pick) { t.Pick, t.BarredSince, t.FailingSince = p, time.Time{}, time.Time{} }
 
 func (t *Tie) named() bool { return t.Name != Digest{} }
 

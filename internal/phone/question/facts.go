@@ -72,9 +72,13 @@ type View struct {
 	Doubtful bool
 	// Lags says that its cosignatures are older than a relay that is in touch with the log would show.
 	Lags bool
+	// Lapsed says that they have become that old since the fetch, which no other server confirmed.
+	Lapsed bool
 	// Bars says that nothing may be sealed to the question's seat.
 	Bars bool
-	// Restarting says that this is because the seat is out to start a later release, which the question could follow.
+	// Leaves says that a move would be to another pool than that seat's. AtFloor says that the seat's pool can drop no more, so it may list dead seats.
+	Leaves, AtFloor bool
+	// Restarting says that a barred seat is out to start a later release, which the question could follow.
 	// Switching says that its next node has loaded already.
 	Restarting, Switching bool
 	// Gateway says that the view's gateway key may be used, which can be so when it is no longer Fresh.

@@ -64,7 +64,6 @@ func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
 		m.giveUp()
 		return
 	}
-	m.seat.misses++
 	// Several issuers have failed already, so this is no first failure.
 	m.backOff.failures = max(m.backOff.failures, quickTries)
 	m.backOff.overloads++

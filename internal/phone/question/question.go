@@ -172,7 +172,7 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 		return m.askGateway(now, f)
 	case m.call.Goal == Refresh:
 		return m.planRefresh(now, f)
-	case m.issuerFirst(f):
+	case m.issuerFirst(f) && !m.seat.leaving && (!f.View.Bars || !f.View.Leaves):
 		return m.planIssuer(now, f)
 	case m.wantsRoom(f):
 		m.room = asking
@@ -238,7 +238,7 @@ func (m *Machine) planMove(now time.Time, f Facts) Action {
 		return m.giveUp()
 	case m.awaitRestart(now, f):
 		return m.plan(now, f)
-	case m.seat.excused && f.View.Bars && !m.seat.held && f.View.Gateway && !f.Elsewhere:
+	case f.View.Bars && !m.seat.held && f.View.Gateway && m.poolMayBeDead(f) && !m.issuerFirst(f):
 		// Other seats may be down too, so the question asks a gateway before it pays for one.
 		return m.need(now, f, Send{Need: Bundle})
 	case f.View.Bars:
@@ -249,6 +249,12 @@ func (m *Machine) planMove(now time.Time, f Facts) Action {
 	default:
 		return Move{Reserve: m.seat.reserve}
 	}
+}
+
+// poolMayBeDead reports whether a move would be within a pool of which no gateway has shown that it serves, where there is cause to doubt that.
+func (m *Machine) poolMayBeDead(f Facts) bool {
+	unasked := !m.seat.troubled() && (m.seat.bundle == nil || m.seat.cached)
+	return !f.View.Leaves && (m.seat.excused || f.View.AtFloor && unasked)
 }
 
 // planSeat takes a question from a seat that it may use to the message that asks for the answer.
@@ -389,7 +395,7 @@ func (m *Machine) behindPart() bool {
 
 // recent reports whether the view may be drawn from, and was fetched within the given time.
 func (m *Machine) recent(f Facts, age time.Duration) bool {
-	return f.View.Fresh && !f.View.Doubtful && !m.wantView && 0 <= f.View.Age && f.View.Age <= age
+	return f.View.Fresh && !f.View.Doubtful && !f.View.Lapsed && !m.wantView && 0 <= f.View.Age && f.View.Age <= age
 }
 
 func (m *Machine) proven(f Facts, age time.Duration) bool { return f.View.Proven && m.recent(f, age) }

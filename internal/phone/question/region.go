@@ -15,19 +15,41 @@ func (m *Machine) Hearing() bool {
 // Online reports that another region has given a good view, so faults of the present one need not last.
 func (m *Machine) Online() { m.backOff.disprove(Offline, Untrusted, OldView) }
 
-// RegionLost reports that the driver has turned to another region for views and draws.
-// The question leaves its seat if it can pay for that, unless the app has part of its answer.
-func (m *Machine) RegionLost() {
-	if m.delivered {
-		return
+// BlamesRegion reports whether the call has given up for a fault that another region need not share.
+func (m *Machine) BlamesRegion() bool {
+	return m.over && !m.delivered && Offline <= m.reason.Cause && m.reason.Cause <= OldView && slices.ContainsFunc(m.queue, isFailure)
+}
+
+func isFailure(a Action) bool {
+	done, _ := a.(Done)
+	return done.Err != nil
+}
+
+// TryAgain has the call ask for any view afresh and at once, even if it BlamesRegion.
+func (m *Machine) TryAgain() {
+	if m.BlamesRegion() {
+		m.over, m.queue = false, slices.DeleteFunc(m.queue, isFailure)
 	}
 	m.drop(func(r *request) bool { return r.need == ViewOnly || r.need == Opinion })
 	m.requests.silences = 0
 	m.poll = poll{}
 	m.backOff = backOff{progress: m.backOff.progress}
-	m.seat.leaving = m.seated
-	m.seat.reserve = 0
 }
 
-// DropToken reports that any token which the question has or awaits is for another region than its present one.
-func (m *Machine) DropToken() { m.token = noToken }
+// RegionLost reports that the driver has turned to another region for views and draws.
+// The question leaves its seat if it can pay for that, unless the app has part of its answer.
+func (m *Machine) RegionLost() {
+	if !m.delivered {
+		m.TryAgain()
+		m.seat.leaving, m.seat.reserve = m.seated, 0
+	}
+}
+
+// Rerouted reports that the call's region has changed. Any token that the question has or awaits is worth nothing there,
+// and the last region's faults say nothing of its seat.
+func (m *Machine) Rerouted() {
+	if m.token == ordered {
+		m.tokens--
+	}
+	m.token, m.seat.leaving = noToken, false
+}

@@ -97,7 +97,7 @@ func TestKnownIssueAnUnnamedButtonThatKeepsFailingIsRefusedForADay(t *testing.T)
 		f.Engine = sayOK
 		time.Sleep(time.Hour)
 		err := p.send(says("system", "new results"), says("user", "Explain them"))
-		known.Issue(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after 9 failures, the button gets %v", err)
+		known.Issue(t, blindlot.CodeOf(err) == blindlot.SameWords, "an hour after 9 failures, the button gets %v", err)
 	})
 }
 
@@ -151,7 +151,7 @@ func TestKnownIssueAnUnnamedButtonThatIsStoppedNowAndThenIsRefused(t *testing.T)
 			err = p.send(says("system", fmt.Sprint("new results ", stops)), says("user", "Explain them"))
 			p.settle()
 		}
-		known.Issue(t, blindlot.CodeOf(err) == blindlot.SteeringSuspected, "an hour after stop %d, the button gets %v", stops, err)
+		known.Issue(t, blindlot.CodeOf(err) == blindlot.SameWords, "an hour after stop %d, the button gets %v", stops, err)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 )
 
@@ -243,4 +244,36 @@ func TestWhatServersAgreedAboutTheClockOutlivesARestart(t *testing.T) {
 		p.restart()
 		p.fail("after", blindlot.StaleLog)
 	})
+}
+
+// One relay repeats the last view from before a seat was taken out, while that is still too young to be doubted.
+func TestNothingIsSealedUnderOneRelaysViewAfterThirtySeconds(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("the app restarts: ", restarts), func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				p.answer("before")
+				p.prepare()
+				p.Refresh(t.Context()) // which keeps the draw
+				seat, old := p.state().Draws.Held.Seat, prover.Marshal(f.Log.View(f.Log.Size(), 1, time.Now()))
+				f.SetSeats(manifest.Out, seat)
+				var shown atomic.Bool
+				p.rewire(func() {
+					f.Views = func(string, uint64) ([]byte, int) {
+						if shown.Swap(true) {
+							return nil, 0
+						}
+						return old, 0
+					}
+				})
+				time.Sleep(24 * time.Second)
+				p.Refresh(t.Context())
+				if time.Sleep(8 * time.Second); restarts {
+					p.restart()
+				}
+				if p.answer("after"); p.seals[1].Seat == seat {
+					t.Error("a question was sealed to a seat 32 s after it was taken out")
+				}
+			})
+		})
+	}
 }

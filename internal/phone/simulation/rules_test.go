@@ -77,7 +77,7 @@ func (s *story) openChat() {
 	funds := s.stock(s.dice.IntN(12) > 0)
 	code, owed := s.turn(c, funds)
 	s.require(code == "" || !owed, "a new chat failed beside a sound pool")
-	if !c.used.IsZero() {
+	if !c.used.IsZero() && !s.swapped {
 		s.chats = append(s.chats, c)
 	}
 	if code == "" && !s.everHadFault {
@@ -191,7 +191,7 @@ func (s *story) checkDraws(c *chat, draws []client.Draw, throughout func(func(ti
 			offShift := throughout(func(at time.Time) bool { return !from.At(at).Roster.Has(attest.Seat(c.seat)) })
 			s.require(!throughout(func(at time.Time) bool { return s.answers(c.seat, c.model, at) }), "a redraw was spent to leave a sound seat")
 			s.require(!slices.Contains(left, to.Name), "a redraw was spent in a dead pool")
-			s.require(draws[i-1].Kind != client.Prepared || !offShift || s.everHadFault, "a redraw was spent for a held draw that went off shift")
+			s.require(draws[i-1].Kind != client.Prepared || !offShift || s.movedSeat || s.swapped, "a redraw was spent for a held draw that went off shift")
 			s.require(c.moves <= draw.MaxMoves || barred && c.moves <= 2*draw.MaxMoves, "a chat met too many seats")
 		} else {
 			s.require(c.used.IsZero() || d.Seat == c.seat, "a chat changed its seat for nothing")

@@ -59,7 +59,7 @@ func (f *fleet) RoundTrip(req *http.Request) (*http.Response, error) {
 	case c == refusing || c == issuersRefusing && toIssuer:
 		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	case c == resetting:
-		return nil, &net.OpError{Op: "read", Err: syscall.ECONNRESET}
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNRESET}
 	}
 	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.WroteHeaders != nil {
 		trace.WroteHeaders()

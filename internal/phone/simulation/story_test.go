@@ -79,6 +79,8 @@ type story struct {
 	broken       string // the first rule that was
 	lacksTokens  bool   // as the present call began
 	undisturbed  bool   // the present call has had a signal and a sign-in
+	swapped      bool   // any models
+	movedSeat    bool   // which changes the shifts
 	everHadFault bool
 }
 
@@ -207,7 +209,7 @@ func (s *story) model() string {
 	return pick(s.dice, slices.DeleteFunc(slices.Clone(s.table.Pools), func(p pool.Pool) bool { return !slices.Contains(s.allowed, p.Region) })...).Models[0]
 }
 
-// prepareAndWait leaves a draw pinned, and the phone asleep.
+// prepareAndWait leaves a draw pinned for a chat that opens hours later.
 func (s *story) prepareAndWait() {
 	ctx := blindlot.WithModel(context.Background(), s.model())
 	s.note("the app prepares, and refreshes")
@@ -218,7 +220,8 @@ func (s *story) prepareAndWait() {
 		s.client.Refresh(ctx)
 		time.Sleep(20 * time.Second)
 	})
-	s.sleep()
+	s.slept += time.Duration(s.dice.IntN(24*60)) * time.Minute
+	s.openChat()
 }
 
 func (s *story) failRegion() {
@@ -281,18 +284,18 @@ func (s *story) moveSeat() {
 		return
 	}
 	s.note("seat %d moves to pool %s", seat, s.table.Pools[to].Name)
-	s.everHadFault = true
+	s.everHadFault, s.movedSeat = true, true
 	s.approve(func(pools pool.List) {
 		pools[from].Roster = pools[from].Roster.Without(manifest.NewRoster(seat))
 		pools[to].Roster = manifest.NewRoster(append(pools[to].Roster.Seats(), seat)...)
 	})
 }
 
-// swapModels has two pools exchange theirs. A model whose first choice changes draws afresh, so the story's chats end.
+// swapModels has two pools exchange theirs. A model whose first choice changes draws afresh, so no chat goes on after that.
 func (s *story) swapModels() {
 	s.pause()
 	a, b := s.dice.IntN(len(s.table.Pools)), s.dice.IntN(len(s.table.Pools))
 	s.note("pools %s and %s swap models", s.table.Pools[a].Name, s.table.Pools[b].Name)
 	s.approve(func(pools pool.List) { pools[a].Models, pools[b].Models = pools[b].Models, pools[a].Models })
-	s.chats, s.everHadFault = nil, true
+	s.chats, s.everHadFault, s.swapped = nil, true, true
 }

@@ -47,8 +47,11 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
     public fun prepare(): Unit = client.prepare()
 
     /** Is [prepare] for a chat with a photo, which goes up while the user types. No node can open it unless the question is asked. */
-    public suspend fun prepare(chatName: String, draft: List<Message>): Unit =
-        withContext(Dispatchers.Default) { client.prepareNamedChat(chatName, bind(draft).request()) }
+    public suspend fun prepare(chatName: String, draft: List<Message>): Unit = prepare(chatName, draft, ChatOptions())
+
+    /** Is [prepare] for the model that [options] name. Without one, a photo goes up for the model of the last request. */
+    public suspend fun prepare(chatName: String, draft: List<Message>, options: ChatOptions): Unit =
+        withContext(Dispatchers.Default) { client.prepareNamedChat(chatName, bind(draft, options).request()) }
 
     /** Is [prepare] for a chat with a photo and no name. */
     public suspend fun prepare(draft: List<Message>): Unit = prepare("", draft)

@@ -15,6 +15,7 @@ public enum class ErrorCode(public val id: String) {
     UNAVAILABLE("unavailable"),
     BUSY("busy"),
     STEERING_SUSPECTED("steering-suspected"),
+    SAME_WORDS("same-words"),
     INTERRUPTED("interrupted"),
     UNAUTHORIZED("unauthorized"),
     QUOTA_EXCEEDED("quota-exceeded"),

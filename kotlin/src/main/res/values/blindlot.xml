@@ -13,6 +13,7 @@
     <string name="blindlot_unavailable">The service did not answer. Ask again in a moment, in the same words.</string>
     <string name="blindlot_busy">The service is busy. Ask again in a moment, in the same words.</string>
     <string name="blindlot_steering_suspected">Several questions have not got through. Wait a little, then ask again in the same words, which keeps your question most private.</string>
+    <string name="blindlot_same_words">An earlier question in these words was stopped or did not finish. To keep it private, the app must wait before it asks it again.</string>
     <string name="blindlot_interrupted">The answer broke off, so do not rely on it. Ask again, in the same words.</string>
     <string name="blindlot_unauthorized">Sign in again.</string>
     <string name="blindlot_quota_exceeded">You have used today\'s questions. Try again tomorrow.</string>
