@@ -24,7 +24,7 @@ const (
 	// A device sends a region one probe in probeGap at most. While it asks questions, it probes a lost one each retryLost.
 	probeGap  = 500 * time.Millisecond
 	retryLost = 30 * time.Second
-	// probePoll is how often a call that would give up looks for the replies.
+	// probePoll is how often a call that waits for nothing else looks for the replies.
 	probePoll = 50 * time.Millisecond
 )
 
@@ -43,7 +43,26 @@ func (c *Call) misses() int { return c.machine.Misses() + c.route.doubt.atIssuer
 
 // isLost reports whether the device has lost a region, or the call has left it. A region's relays may answer probes while it serves nobody.
 func (c *Call) isLost(region string) bool {
-	return c.device.regions.isLost(region) || slices.Contains(c.route.left, region)
+	rs, r := &c.device.regions, &c.route
+	return rs.isLost(region) || slices.Contains(r.left, region) || slices.Contains(r.passedOver, region) && rs.heard[region].Before(c.began)
+}
+
+// mayEnter reports whether a question may pay to move into a pool, or must first wait for a probe's reply. Any other region
+// than its own must have answered during the call. One that has not done so in time is passed over until it does.
+func (c *Call) mayEnter(now Time, l lot) (may, wait bool) {
+	rs, r, pools := &c.device.regions, &c.route, l.drawable.Pools()
+	to, _ := rs.of(l.root, pools, pools.Index(l.from.Pool().Name))
+	if !c.isLost(to.Name) && (to.Home == r.region.Home || rs.heardSince(c.began, to)) {
+		r.entering = time.Time{}
+		return true, false
+	}
+	if c.probe(now, to, !slices.Contains(r.left, to.Name)); c.isLost(to.Name) {
+		return false, false
+	}
+	if r.entering = cmp.Or(r.entering, now.Steady); now.Steady.Sub(r.entering) >= FarewellLimit {
+		r.passedOver, r.entering = append(r.passedOver, to.Name), time.Time{}
+	}
+	return false, true
 }
 
 // judgeRegion probes other regions once the call's own fails it, and later marks that one as lost.

@@ -135,6 +135,8 @@ type route struct {
 	others            []Region // that could serve the call
 	doubt             doubt
 	left              []string  // the regions that the call has found lost
+	passedOver        []string  // see mayEnter
+	entering          time.Time // when mayEnter began to wait, or zero
 	troubled          time.Time // when it first probed since it last made progress, or zero
 }
 

@@ -211,15 +211,18 @@ func (c *Call) drawForLater() {
 // move pays for another seat, if the budget allows.
 func (c *Call) move(reserve int) {
 	var (
-		to   = c.seat.seating
-		l    lot
-		paid bool
+		to              = c.seat.seating
+		l               lot
+		may, wait, paid bool
 	)
 	c.updateDraws(func(now Time, draws *draw.State, stored *Snapshot) {
 		if stored.recent(now.Wall) {
 			l = c.lot(stored)
 		}
-		if l.from != nil && !c.isLost(l.from.Pool().Region) {
+		if l.from != nil {
+			may, wait = c.mayEnter(now, l)
+		}
+		if may {
 			to, paid = draws.Move(c.seat.seating, l, reserve, now.Wall)
 		}
 	}, func(now Time) {
@@ -227,14 +230,13 @@ func (c *Call) move(reserve int) {
 		case l.Snapshot == nil:
 		case l.from == nil:
 			c.fail(now, 0, l.refusal())
+		case wait:
+			c.machine.Postpone(now.Steady.Add(probePoll))
 		case paid:
 			c.hold(to, Paid)
 		case to.Seat != c.seat.seating.Seat:
 			c.hold(to, Remembered)
 		default:
-			if from := c.route.viewsFrom; c.device.regions.isLost(from.Name) {
-				c.probe(now, from, true) // Every region that could serve is lost, and this one may be back.
-			}
 			c.machine.Stuck(now.Steady, c.facts(now))
 		}
 	})

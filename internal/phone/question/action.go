@@ -13,7 +13,7 @@ type Action interface{ action() }
 // Draw asks for the question's free draw, from the present view. Report Seated, or Spaced.
 type Draw struct{}
 
-// Move asks to pay for another seat, provided that the budget then still holds Reserve redraws. Report Seated, or Stuck.
+// Move asks to pay for another seat, provided that the budget then still holds Reserve redraws. Report Seated, Stuck or Postpone.
 type Move struct{ Reserve int }
 
 // Admit asks to verify a bundle for the question's seat. Report Admitted.

@@ -1,6 +1,9 @@
 package question
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // The Machine knows only the servers of one region at a time. Its driver chooses the region, by what this file reports.
 
@@ -44,6 +47,9 @@ func (m *Machine) RegionLost() {
 		m.seat.leaving, m.seat.reserve = m.seated, 0
 	}
 }
+
+// Postpone reports that a move must wait for another region's reply.
+func (m *Machine) Postpone(until time.Time) { m.backOff.until = until }
 
 // Rerouted reports that the call's region has changed. Any token that the question has or awaits is worth nothing there,
 // and the last region's faults say nothing of its seat.

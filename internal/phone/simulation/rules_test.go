@@ -184,13 +184,13 @@ func (s *story) checkDraws(c *chat, draws []client.Draw, throughout func(func(ti
 		if d.Kind == client.Paid {
 			c.moves++
 			barred := !throughout(func(at time.Time) bool { return s.allows(c.seat, c.model, at) }) || !slices.Contains(s.allowed, from.Region)
-			atFloor := throughout(func(at time.Time) bool { return s.spare(from, at) == 0 })
-			if !barred && !s.works(from.Region) && !s.dead[c.seat] || atFloor && s.conditions[from.Region] == deadNodes {
+			startingCold := s.conditions[from.Region] == deadNodes && throughout(func(at time.Time) bool { return s.spare(from, at) == 0 })
+			if !barred && !s.works(from.Region) && !s.dead[c.seat] {
 				left = append(left, from.Name)
 			}
 			offShift := throughout(func(at time.Time) bool { return !from.At(at).Roster.Has(attest.Seat(c.seat)) })
 			s.require(!throughout(func(at time.Time) bool { return s.answers(c.seat, c.model, at) }), "a redraw was spent to leave a sound seat")
-			s.require(!slices.Contains(left, to.Name), "a redraw was spent in a dead pool")
+			s.require(!slices.Contains(left, to.Name) && (!startingCold || to.Name != from.Name), "a redraw was spent in a dead pool")
 			s.require(draws[i-1].Kind != client.Prepared || !offShift || s.movedSeat || s.swapped, "a redraw was spent for a held draw that went off shift")
 			s.require(c.moves <= draw.MaxMoves || barred && c.moves <= 2*draw.MaxMoves, "a chat met too many seats")
 		} else {
