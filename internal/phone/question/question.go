@@ -251,10 +251,11 @@ func (m *Machine) planMove(now time.Time, f Facts) Action {
 	}
 }
 
-// poolMayBeDead reports whether a move would be within a pool of which no gateway has shown that it serves, where there is cause to doubt that.
+// poolMayBeDead reports whether a move would be within a pool of which no gateway has shown that it serves.
+// That is worth a round trip if there is cause for doubt, or if the move would be the last.
 func (m *Machine) poolMayBeDead(f Facts) bool {
 	unasked := !m.seat.troubled() && (m.seat.bundle == nil || m.seat.cached)
-	return !f.View.Leaves && (m.seat.excused || f.View.AtFloor && unasked)
+	return !f.View.Leaves && (m.seat.excused || unasked && (f.View.AtFloor || f.Redraws < 2))
 }
 
 // planSeat takes a question from a seat that it may use to the message that asks for the answer.
