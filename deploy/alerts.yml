@@ -145,7 +145,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The slots of pool {{ $labels.pool }} are so full that its questions queue and its rollouts crawl."}
       - alert: RolloutStalled
-        expr: "(blindlot_controller_rollout_paused == 1 or blindlot_controller_rollout_running == 1) and changes(blindlot_controller_rollout_moved_seats[30m]) == 0"
+        expr: "(blindlot_controller_rollout_paused == 1 or blindlot_controller_rollout_running == 1) and changes(blindlot_controller_rollout_moved_seats[2m]) == 0"
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "A rollout has moved no seat for half an hour."}

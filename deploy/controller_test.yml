@@ -128,9 +128,10 @@ tests:
     interval: 1m
     input_series:
       - {series: blindlot_controller_rollout_paused, values: "1x60"}
-      - {series: blindlot_controller_rollout_moved_seats, values: "7x60"}
+      - {series: blindlot_controller_rollout_moved_seats, values: "0+1x7 7x52"}
     alert_rule_test:
-      - eval_time: 55m
+      - {eval_time: 35m, alertname: RolloutStalled}
+      - eval_time: 40m
         alertname: RolloutStalled
         exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "A rollout has moved no seat for half an hour."}}]
   - name: A small pool in trouble alerts by its name, beside a large one that is well

@@ -24,8 +24,9 @@ const (
 
 // fleet is what the audit remembers about seats.
 type fleet struct {
-	// Live holds the live seats of the last manifests.
-	Live []int `json:"live"`
+	// Live holds the live seats of the last manifests, and Floors their floors, which change with the shifts. It may be the shorter.
+	Live   []int `json:"live"`
+	Floors []int `json:"floors,omitempty"`
 	// Peaks holds the most live seats on each recent day since 1970.
 	Peaks map[int64]int `json:"peaks"`
 	// Ran holds for each seat the Entry of the release that it last ran, plus one.
@@ -55,6 +56,10 @@ type dip struct {
 	Entry uint64    `json:"entry"`
 	Began time.Time `json:"began,omitzero"`
 	Least int       `json:"least"`
+	// Enough, Seats and Floor are as they were when the most seats were missing, perhaps in another shift.
+	Enough int `json:"enough,omitempty"`
+	Seats  int `json:"seats,omitempty"`
+	Floor  int `json:"floor,omitempty"`
 	// Moved counts the seats that came back on another release.
 	Moved int `json:"moved,omitempty"`
 	// Renewed is when as many seats had last moved as the dip lacks, and Spent is Moved at that time.
@@ -119,6 +124,7 @@ func (a *poolAudit) checkPool(m *manifest.Manifest) {
 	f.noteEvictions(evicted, a.logged())
 	c := a.census(m)
 	f.Live = append(f.Live[max(len(f.Live)+1-historyLength, 0):], c.live)
+	f.Floors = append(f.Floors[max(len(f.Floors)+1-historyLength, 0):], c.floor)
 	if f.Peaks == nil {
 		f.Peaks = map[int64]int{}
 	}
@@ -233,7 +239,11 @@ func (a *poolAudit) checkDip(c census, moved int) {
 	if f.Dip == nil {
 		return
 	}
-	f.Dip.Least = min(f.Dip.Least, c.live)
+	if d := f.Dip; d.Seats == 0 || d.Seats == c.seats {
+		d.Least, d.Enough, d.Seats, d.Floor = min(d.Least, c.live), enough, c.seats, c.floor
+	} else if enough-c.live > d.Enough-d.Least {
+		d.Least, d.Enough, d.Seats, d.Floor = c.live, enough, c.seats, c.floor
+	}
 	f.Dip.Moved += moved
 	if low {
 		if f.Dip.Moved-f.Dip.Spent >= enough-c.live {
@@ -242,13 +252,13 @@ func (a *poolAudit) checkDip(c census, moved int) {
 		return
 	}
 	// A rollout explains a dip only if it is moved seats that end it, and not one of them for show.
-	rollout, during := f.Dip.Moved >= enough-f.Dip.Least, ""
+	rollout, during := f.Dip.Moved >= f.Dip.Enough-f.Dip.Least, ""
 	if rollout {
 		during = " during a rollout"
 		f.Trial.From = nil // Seats that have explained a dip cannot go back unreported.
 	}
 	a.report(!rollout, KindFloor, "from entry %d the fleet fell to %d live seats of %d%s, against a floor of %d; that ended with %d live",
-		f.Dip.Entry, f.Dip.Least, c.seats, during, c.floor, c.live)
+		f.Dip.Entry, f.Dip.Least, f.Dip.Seats, during, f.Dip.Floor, c.live)
 	f.Dip = nil
 }
 

@@ -150,21 +150,19 @@ func (p page) Cosigners() int { return count(p.Witnesses, p.Signing) }
 // Confirmed reports whether the figures are those of the present.
 func (p page) Confirmed() bool { return fresh(p.Cosigned, p.Time) }
 
-// The chart's box is 100 by 100, with the whole fleet at the top.
-func (p page) chartY(seats int) float64 {
-	return 100 - 94*float64(seats)/float64(max(p.Seats, p.Floor, 1))
-}
+// Chart returns an SVG path of the live seats in each recent manifest, and FloorChart one of their floors.
+func (p page) Chart() string      { return p.steps(p.live) + "V101" }
+func (p page) FloorChart() string { return p.steps(p.floors) }
 
-func (p page) FloorY() float64 { return p.chartY(p.Floor) }
-
-// Chart returns an SVG path of the live seats in each recent manifest.
-func (p page) Chart() string {
+// steps draws counts of seats in a box of 100 by 100, with the whole fleet at the top.
+func (p page) steps(counts []int) string {
+	top := slices.Max(slices.Concat(p.live, p.floors, []int{p.Seats, 1}))
 	var b strings.Builder
 	b.WriteString("M-1 101")
-	for i, live := range p.live {
-		fmt.Fprintf(&b, "V%.1fH%.2f", p.chartY(live), 102*float64(i+1)/float64(len(p.live))-1)
+	for i, n := range counts {
+		fmt.Fprintf(&b, "V%.1fH%.2f", 100-94*float64(n)/float64(top), 102*float64(i+1)/float64(len(counts))-1)
 	}
-	return b.String() + "V101"
+	return b.String()
 }
 
 func (p page) Manifests() int { return len(p.live) }

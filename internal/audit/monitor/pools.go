@@ -125,10 +125,12 @@ func (r *Report) addPools(a *audit) {
 			r.Pools = append(r.Pools, PoolReport{own.pool, c.seats, c.live, c.floor, rollout})
 		}
 		if r.live == nil {
-			r.live = make([]int, len(own.Fleet.Live))
+			r.live, r.floors = make([]int, len(own.Fleet.Live)), make([]int, len(own.Fleet.Live))
 		}
+		floors := append(slices.Repeat([]int{c.floor}, historyLength), own.Fleet.Floors...)
 		for back := 1; back <= min(len(r.live), len(own.Fleet.Live)); back++ {
 			r.live[len(r.live)-back] += own.Fleet.Live[len(own.Fleet.Live)-back]
+			r.floors[len(r.floors)-back] += floors[len(floors)-back]
 		}
 	}
 }

@@ -49,8 +49,8 @@ type Report struct {
 	Witnesses []Witness       `json:"witnesses"`
 	Quorum    int             `json:"quorum"`
 
-	manifest *manifest.Manifest
-	live     []int
+	manifest     *manifest.Manifest
+	live, floors []int
 	// conditions are the findings that describe the present, not an entry.
 	conditions []Finding
 }

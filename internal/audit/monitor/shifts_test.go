@@ -89,6 +89,21 @@ func TestATrialThatHaltsInTheChangeOfShiftIsNoAlert(t *testing.T) {
 	n.wantAlerts(n.once())
 }
 
+func TestARolloutThatRunsIntoTheMorningIsNoAlert(t *testing.T) {
+	n := startNight(t, 1, true)
+	n.pass(6*time.Hour + 30*time.Minute)
+	n.setSleepers(manifest.SeatEntry{State: manifest.Live, Release: 1})
+	n.pass(6 * time.Minute) // phones draw the day's seats from 07:40
+	seat := int(manifest.FirstSeats(120).Without(manifest.FirstSeats(100)).Without(n.asleep).Seats()[0])
+	n.set(seat, seat+1, manifest.Draining, 1)
+	n.set(seat, seat+1, manifest.Out, 0)
+	n.once()
+	n.wait(2 * time.Minute)
+	n.once()
+	n.set(seat, seat+1, manifest.Live, 3)
+	n.wantAlerts(n.once())
+}
+
 func TestANewMonitorExcusesARolloutInAnyPool(t *testing.T) {
 	for first, release := range map[int]uint8{0: 0, 100: 1} {
 		w := newPooledWorld(t)
