@@ -72,12 +72,17 @@ func TestADayWithoutTheLog(t *testing.T) {
 	f.up.stop(syscall.SIGTERM)
 }
 
-func TestProductionGetsFiveLogReplicas(t *testing.T) {
-	for flags, want := range map[string]int{"": 5, "--development": 3, "--development --logs 5": 5} {
+func TestProductionGetsFiveReplicasOfTheLogAndOfEachShard(t *testing.T) {
+	for flags, want := range map[string]int{"": 5, "--development": 3, "--development --logs 5 --shard-replicas 5": 5, "--logs 3 --shard-replicas 3": 3} {
 		var top topology.Topology
 		ok(t, json.Unmarshal([]byte(succeed(t, append([]string{"topology", "--fleet", "f"}, strings.Fields(flags)...)...)), &top))
 		if got := len(top.With(mtls.Log)); got != want {
 			t.Errorf("with %q the log has %d replicas, not %d", flags, got, want)
+		}
+		for _, shard := range top.Shards() {
+			if got := len(top.Replicas(shard)); got != want {
+				t.Errorf("with %q shard %d has %d replicas, not %d", flags, shard, got, want)
+			}
 		}
 	}
 }

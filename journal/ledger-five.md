@@ -66,3 +66,8 @@ Under load on a busy guest, tokens were refused for about 2 s in one run and 12 
 ## Regions
 
 Extension 19 has a byte for a shard's region, which is always 0. [Tokens' homes](regions.md) took an extension of their own.
+
+## Later: five by default
+
+A restart beside a dead replica stops a shard of three, and no rule can mend that. So `topology` now gives a production shard five replicas. That is two more machines a shard, and 1.5 to 1.8 times the ledger's CPU for a spend.
+Topologies list their machines, so those that exist keep theirs, and the chart follows the topology. Development topologies and the drill keep three.

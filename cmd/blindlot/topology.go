@@ -50,7 +50,7 @@ func runTopology(_ context.Context, args []string) error {
 	fs.IntVar(&size.Issuers, "issuers", 3, "the `number` of issuers")
 	fs.IntVar(&size.Logs, "logs", 0, "the `number` of log replicas, 3 or 5 (default 5, or 3 with --development)")
 	fs.IntVar(&size.Shards, "shards", 2, "the `number` of ledger shards")
-	fs.IntVar(&size.ShardReplicas, "shard-replicas", 3, "the `number` of replicas in each ledger shard: 3, or 5 to bear the loss of two")
+	fs.IntVar(&size.ShardReplicas, "shard-replicas", 0, "the `number` of replicas in each ledger shard, 3 or 5 (default 5, or 3 with --development)")
 	fs.IntVar(&size.Platforms, "platforms", 0, "the `number` of platforms in each pool (default one a seat, up to 30)")
 	if err := parseOnlyFlags(fs, args, "fleet"); err != nil {
 		return err
@@ -60,10 +60,10 @@ func runTopology(_ context.Context, args []string) error {
 			return usageError("each number must be from 1 to %d", topology.MaxSeats-1)
 		}
 	}
-	if size.Logs == 0 && !*development {
-		size.Logs = consensus.MostReplicas
+	if !*development {
+		size.Logs, size.ShardReplicas = cmp.Or(size.Logs, consensus.MostReplicas), cmp.Or(size.ShardReplicas, 5)
 	}
-	if size.ShardReplicas != 3 && size.ShardReplicas != 5 {
+	if size.ShardReplicas != 0 && size.ShardReplicas != 3 && size.ShardReplicas != 5 {
 		return usageError("--shard-replicas must be 3 or 5")
 	}
 	pools, err := loadPools(fs, *poolsFile, &size.Seats)

@@ -13,7 +13,7 @@ import (
 type Size struct {
 	Seats, Zones, Logs                           int
 	Relays, Gateways, Issuers, Shards, Platforms int
-	// ShardReplicas is 3 or 5.
+	// ShardReplicas is 3, or 5 for a shard that goes on while one replica is dead and another restarts.
 	ShardReplicas int
 }
 
@@ -60,8 +60,6 @@ func (t *Topology) addServers(region string, size Size) {
 	if shards := t.Shards(); shards != nil {
 		firstShard = int(slices.Max(shards)) + 1
 	}
-	// A shard of five goes on while one replica is dead and another restarts. It is not the default, since a spend takes 1.5 times the CPU.
-	// Choose five where a dead replica is not replaced at once. journal/ledger-five.md has the figures.
 	replicas := or(size.ShardReplicas, 3)
 	t.add(region, size, mtls.Ledger, replicas*or(size.Shards, 2), func(m *Machine, i int) {
 		m.Name, m.Shard = fmt.Sprintf("ledger-%d%c", firstShard+i/replicas, 'a'+i%replicas), uint16(firstShard+i/replicas)
