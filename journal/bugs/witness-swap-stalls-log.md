@@ -13,4 +13,4 @@ And the checkpoint that logs a trust root is held to that root, which is the one
 
 **Tests.** `log.TestARemovedWitnessIsAskedUntilReadersDropIt` and `witness.TestARemovedPeerCanStillCosign`.
 
-**What is left.** Both remember only until they restart: `log.TestKnownIssueARestartForgetsAWitnessThatReadersStillNeed`. A former peer that was stored could never be locked out.
+Both remembered only until they restarted, which was [fixed later](restart-forgets-former-witness.md).

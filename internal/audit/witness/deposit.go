@@ -71,8 +71,7 @@ func (w *witness) isOwn(d deposit) bool { return d.Witness.Public() == w.signer.
 // genuine reports whether d is signed by this witness or by one of its peers, or former peers. The key must have
 // its usual name too, since no signature covers that and a long one would swell this witness's reports.
 func (w *witness) genuine(d deposit) bool {
-	c := w.circle.Load()
-	known := d.Witness == w.signer.Key() || hasKey(c.peers, d.Witness) || hasKey(c.former, d.Witness)
+	known := d.Witness == w.signer.Key() || w.mayDeposit(d.Witness)
 	return known && len(d.Signature) == len(sign.Signature{}) && len(d.Head.note) <= maxDepositedNote &&
 		sign.Key[depositKind](d.Witness.Public()).Verify(w.cfg.Origin, d.signed(), sign.Signature(d.Signature))
 }

@@ -29,9 +29,8 @@ const (
 type circle struct {
 	peers  []Peer
 	client *http.Client
-	// former were peers before the last removal. They may still leave deposits, since the log needs
-	// their cosignatures until the trust root drops them too. Nothing is asked of them.
-	former []Peer
+	// depositors also has former peers, of whom nothing is asked.
+	depositors []depositor
 }
 
 func (w *witness) peers() []Peer { return w.circle.Load().peers }
@@ -43,14 +42,11 @@ func hasKey(peers []Peer, key checkpoint.WitnessKey) bool {
 // meet takes a set of peers, which may include this witness. Nothing may be catching up or cosigning.
 func (w *witness) meet(peers []Peer, client *http.Client) {
 	peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Key.Public() == w.signer.Key().Public() })
-	next := &circle{peers: peers, client: client}
+	var earlier []depositor
 	if last := w.circle.Load(); last != nil {
-		next.former = slices.DeleteFunc(slices.Clone(last.peers), func(p Peer) bool { return hasKey(peers, p.Key) })
-		if len(next.former) == 0 {
-			next.former = last.former
-		}
+		earlier = last.depositors
 	}
-	w.circle.Store(next)
+	w.circle.Store(&circle{peers, client, depositorsWith(peers, earlier, w.env.Now())})
 	// The new ones have yet to be given this run's deposit. That carries its incarnation, so the claim stands:
 	// another would need more peers than a running witness does.
 	w.quorums, w.deposited = quorumsOf(len(peers)), checkpoint.Tree{}
@@ -78,6 +74,7 @@ func (w *witness) followPeers(ctx context.Context) {
 		stop()
 		w.circle.Load().client.CloseIdleConnections()
 		w.meet(next.Peers, client)
+		w.storeDepositors()
 		stop = start()
 		return nil
 	})

@@ -126,6 +126,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
+	w.loadDepositors()
 	w.load()
 	w.observe()
 	g, ctx := errgroup.WithContext(ctx)

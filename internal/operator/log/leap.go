@@ -19,14 +19,23 @@ type witnessClock struct {
 	mu sync.Mutex
 	// The witnesses' time was at least witnessed at the local time at.
 	witnessed, at time.Time
+	// behind counts the latest checkpoints in a row that were a leap behind that.
+	behind int
 }
 
-// observe takes the time of a checkpoint that was published a moment ago. It follows a step back only if that is a leap.
+// leapBackAfter is more checkpoints than a hung disk or a pause can hold back. Their times are old, though no clock has moved.
+const leapBackAfter = 10
+
+// observe takes the time of a checkpoint that has just been published. It follows a step back only if that is a leap, and lasts.
 func (c *witnessClock) observe(witnessed time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if ahead := witnessed.Sub(c.witnessed) - time.Since(c.at); c.witnessed.IsZero() || ahead > 0 || ahead < -clockAgreement {
-		c.witnessed, c.at = witnessed, time.Now()
+	ahead := witnessed.Sub(c.witnessed) - time.Since(c.at)
+	if c.behind++; ahead >= -clockAgreement {
+		c.behind = 0
+	}
+	if c.witnessed.IsZero() || ahead > 0 || c.behind == leapBackAfter {
+		c.witnessed, c.at, c.behind = witnessed, time.Now(), 0
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -26,6 +27,27 @@ func TestOnlyALeapThatBothClocksShowIsExcluded(t *testing.T) {
 			t.Errorf("%s: excluded is %v", name, got)
 		}
 	}
+}
+
+func TestACheckpointThatAHangHeldBackIsNoLeap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c witnessClock
+		for range 2 * leapBackAfter {
+			cosigned := time.Now()
+			c.observe(cosigned)
+			time.Sleep(145 * time.Second)
+			c.observe(cosigned)
+			if (horizon{time.Now().Add(-3 * time.Minute), c.expected()}).excludes(time.Now()) {
+				t.Fatal("a replica with a slow clock takes the true time for a leap")
+			}
+		}
+		for range leapBackAfter {
+			c.observe(time.Now().Add(-time.Hour))
+		}
+		if got := time.Until(c.expected()); got != -time.Hour {
+			t.Errorf("the witnesses have been set back by an hour, and are expected at %v", got)
+		}
+	})
 }
 
 func TestTheLogWaitsOutALeapOfTheWitnessesClocks(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -27,7 +28,7 @@ type notary struct {
 	// allSigners also has the keys that only witnesses know.
 	allSigners []note.Signer
 	witnesses  []*witness
-	// former are witnesses that the config named earlier in this run. They are no part of quorum, and are asked
+	// former are witnesses that the config named earlier. They are no part of quorum, and are asked
 	// for as long as readers count them, since a config changes before the trust root does.
 	former []*witness
 	quorum int
@@ -39,11 +40,12 @@ func newNotary(cfg Config, env serve.Env) (*notary, error) {
 	if err != nil {
 		return nil, fmt.Errorf("signing_keys: %w", err)
 	}
-	return (&notary{origin: cfg.Origin, signers: signers}).with(cfg, env)
+	return (&notary{origin: cfg.Origin, signers: signers, former: storedWitnesses(cfg, env)}).with(cfg, env)
 }
 
 // followWitnesses takes each change of the witnesses and their quorum, until ctx ends. The log's own keys change only at a start.
 func (r *replica) followWitnesses(ctx context.Context) {
+	r.storeWitnesses()
 	type embedding interface{ LogConfig() Config }
 	named := func(e embedding) serve.Outsiders {
 		c := e.LogConfig()
@@ -53,6 +55,7 @@ func (r *replica) followWitnesses(ctx context.Context) {
 		n, err := r.latest.Load().with(next.LogConfig(), r.env)
 		if err == nil {
 			r.latest.Swap(n).client.CloseIdleConnections()
+			r.storeWitnesses()
 		}
 		return err
 	})
@@ -66,34 +69,21 @@ func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
 		return nil, fmt.Errorf("witness_only_keys: %w", err)
 	}
 
-	tlsConfig := new(tls.Config)
+	var roots []byte
 	if cfg.WitnessRoots != "" {
-		pem, err := os.ReadFile(string(cfg.WitnessRoots))
-		if err != nil {
+		if roots, err = os.ReadFile(string(cfg.WitnessRoots)); err != nil {
 			return nil, fmt.Errorf("witness_roots: %w", err)
 		}
-		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("witness_roots: %s holds no certificate", cfg.WitnessRoots)
-		}
 	}
-	// HTTP/1.1, so that a request that times out takes its connection with it.
-	// A witness is another party, and may not redirect us into our own network.
-	n.client = &http.Client{
-		Transport:     env.ObservePeerCertificates(&http.Transport{TLSClientConfig: tlsConfig, DialContext: dial.Context}),
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	if n.client, err = witnessClient(roots, env); err != nil {
+		return nil, fmt.Errorf("witness_roots: %s %w", cfg.WitnessRoots, err)
 	}
-	for i, w := range cfg.Witnesses {
-		var key checkpoint.WitnessKey
-		if err := key.UnmarshalText([]byte(w.Key)); err != nil {
+	for i, listed := range cfg.Witnesses {
+		w, err := newWitness(i, contact{listed, roots}, n.client, env.Log)
+		if err != nil {
 			return nil, fmt.Errorf("witnesses: %w", err)
 		}
-		throttled := *n.client
-		throttled.Transport, throttled.Timeout = newThrottle(n.client.Transport, w.RequestsPerDay), witnessTimeout
-		n.witnesses = append(n.witnesses, &witness{
-			index: i, url: strings.TrimSuffix(w.URL, "/"), key: key, limited: w.RequestsPerDay > 0,
-			client: &throttled, direct: n.client, log: env.Log.With("witness", key.Name()),
-			status: WitnessStatus{Name: key.Name()},
-		})
+		n.witnesses = append(n.witnesses, w)
 	}
 	for _, w := range earlier {
 		replaces := func(now *witness) bool { return now.key == w.key || now.url == w.url }
@@ -102,6 +92,36 @@ func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
 		}
 	}
 	return n, nil
+}
+
+// witnessClient trusts the authorities in roots, or the system's if that is nil.
+func witnessClient(roots []byte, env serve.Env) (*http.Client, error) {
+	tlsConfig := new(tls.Config)
+	if roots != nil {
+		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(roots) {
+			return nil, errors.New("holds no certificate")
+		}
+	}
+	// HTTP/1.1, so that a request that times out takes its connection with it.
+	// A witness is another party, and may not redirect us into our own network.
+	return &http.Client{
+		Transport:     env.ObservePeerCertificates(&http.Transport{TLSClientConfig: tlsConfig, DialContext: dial.Context}),
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}, nil
+}
+
+func newWitness(index int, c contact, client *http.Client, log *slog.Logger) (*witness, error) {
+	var key checkpoint.WitnessKey
+	if err := key.UnmarshalText([]byte(c.Key)); err != nil {
+		return nil, err
+	}
+	throttled := *client
+	throttled.Transport, throttled.Timeout = newThrottle(client.Transport, c.RequestsPerDay), witnessTimeout
+	return &witness{
+		index: index, contact: c, url: strings.TrimSuffix(c.URL, "/"), key: key, limited: c.RequestsPerDay > 0,
+		client: &throttled, direct: client, log: log.With("witness", key.Name()),
+		status: WitnessStatus{Name: key.Name()},
+	}, nil
 }
 
 // all returns the witnesses and then the former ones, each at its index.

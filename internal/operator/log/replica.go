@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,8 @@ type replica struct {
 	clock  witnessClock
 	// latest is the notary with the witnesses that the config names now.
 	latest atomic.Pointer[notary]
+	// storingWitnesses is held while witnessesFile is written.
+	storingWitnesses sync.Mutex
 
 	// Only loop touches these.
 	core       *consensus.Core

@@ -39,7 +39,10 @@ func (l *leadership) dismiss() (left int) {
 	left, readers := len(l.notary.witnesses), l.required.Load()
 	for _, w := range l.notary.former {
 		counted := readers == nil || slices.Contains(readers.Witnesses(), w.key)
-		if w.dismissed.Store(!counted); counted {
+		if w.dismissed.Swap(!counted) == counted {
+			l.storeWitnesses()
+		}
+		if counted {
 			left++
 		}
 	}

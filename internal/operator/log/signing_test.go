@@ -1,15 +1,19 @@
 package log
 
 import (
-	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/durable/summed"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 )
 
 // One replica alone has been restarted with the new key, which phones have come to need.
@@ -148,16 +152,34 @@ func TestARemovedWitnessIsAskedUntilReadersDropIt(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARestartForgetsAWitnessThatReadersStillNeed(t *testing.T) {
-	c, seven, _, _ := startWithAnOldWitness(t)
-	c.stop(0, 1, 2)
-	c.configs = seven
-	c.start(0, 1, 2)
-	lead, _ := c.lead()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if lead.Append(ctx, [][]byte{[]byte("the root that drops it")}, nil) == nil {
-		t.Fatal("the log goes on: make this an ordinary test")
+func TestARemovedWitnessOutlastsRestartsUntilReadersDropIt(t *testing.T) {
+	c, seven, old, dropped := startWithAnOldWitness(t)
+	for range 2 {
+		c.stop(0, 1, 2)
+		c.configs = seven
+		c.start(0, 1, 2)
+		c.add(1)
 	}
-	t.Skip("expected to fail: six witnesses are up, readers need six, and the log asks only five of them")
+	if old.size() != 3 {
+		t.Errorf("an entry was acknowledged while the old witness had %d", old.size())
+	}
+	dropped.Store(true)
+	eventually(t, "a leader's next run would not ask the old witness", func() bool {
+		c.add(1)
+		_, i := c.lead()
+		return len(storedWitnesses(seven[i], c.running[i].env)) == 7
+	})
+	c.audit(0, 1, 2)
+}
+
+func TestTheFirstFormatOfStoredWitnessesIsStillRead(t *testing.T) {
+	key, _ := notesign.NewWitnessSigner("w", [32]byte{}).Key().MarshalText()
+	cfg, data := Config{}, `[{"url":"https://w.example/","key":"`+string(key)+`","requests_per_day":9000}]`
+	cfg.DataDir = config.Path(t.TempDir())
+	if err := summed.Write(filepath.Join(string(cfg.DataDir), "witnesses"), []byte(data), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := storedWitnesses(cfg, serve.NewEnv("log")); len(got) != 1 || got[0].url != "https://w.example" || got[0].key.Name() != "w" || !got[0].limited {
+		t.Errorf("got %+v", got)
+	}
 }

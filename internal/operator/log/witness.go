@@ -28,10 +28,11 @@ const (
 
 // A witness is the client of one c2sp.org/tlog-witness server.
 type witness struct {
-	index  int
-	url    string
-	key    checkpoint.WitnessKey
-	client *http.Client
+	index   int
+	contact contact
+	url     string
+	key     checkpoint.WitnessKey
+	client  *http.Client
 	// direct is client without the throttle and the time limit.
 	direct *http.Client
 	log    *slog.Logger
@@ -54,7 +55,7 @@ type witness struct {
 
 // again returns a new client of the same server, which has that index and log.
 func (w *witness) again(index int, log *slog.Logger) *witness {
-	return &witness{index: index, url: w.url, key: w.key, limited: w.limited, client: w.client, direct: w.direct, log: log}
+	return &witness{index: index, contact: w.contact, url: w.url, key: w.key, limited: w.limited, client: w.client, direct: w.direct, log: log}
 }
 
 // serve gets the newest request at the desk cosigned, however long it takes.
