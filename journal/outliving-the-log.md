@@ -41,4 +41,4 @@ At that return one seat of three left the manifest for one entry, and the monito
 
 ## What is left
 
-Nothing evicts a dead seat meanwhile. A monitor that lacks the last entries cannot fetch them until the log returns. A witness that knows only a retired key of the log's cannot cosign for a deputy.
+Nothing evicts a dead seat meanwhile. A monitor that lacks the last entries cannot fetch them until the log returns. A witness that knows only a retired key of the log's could not cosign for a deputy, until [a later fix](bugs/deputy-lacks-retired-signature.md).

@@ -100,6 +100,8 @@ type Deputy struct {
 	// notary is made from notaryOf, for one outage.
 	notary   *notary
 	notaryOf *DeputyConfig
+	// keptNote is unchecked, and is only ever sent to witnesses.
+	keptNote []byte
 	// fresh holds the calls that came before the present act.
 	fresh freshBatch
 }
@@ -259,6 +261,9 @@ func (d *Deputy) cosign(ctx context.Context, tree mirror.Draft, published uint64
 	}
 	text, _, _ := bytes.Cut(note, []byte("\n\n"))
 	req := request{tree: &borrowed{Draft: tree, notary: d.notary}, published: published, text: string(text) + "\n", checkpoint: note, forWitnesses: note}
+	if bytes.HasPrefix(d.keptNote, []byte(req.text+"\n")) {
+		req.forWitnesses = d.keptNote
+	}
 	asked := time.Now()
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -267,6 +272,9 @@ func (d *Deputy) cosign(ctx context.Context, tree mirror.Draft, published uint64
 	_, behind = errors.AsType[*seenMore](refused)
 	switch {
 	case !r.agree(d.notary.isQuorum):
+		if !behind {
+			d.keptNote = d.notary.anyKeptNote(ctx, tree.Head())
+		}
 		return behind, errors.Join(errors.New("no quorum of witnesses cosigns it at one time"), refused)
 	case horizon{d.env.Now(), d.clock.expected()}.excludes(r.time()):
 		return false, fmt.Errorf("the witnesses' clocks have leapt to %v", r.time())

@@ -1,12 +1,17 @@
 package log
 
 import (
+	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -38,6 +43,8 @@ type outage struct {
 	ledger *mirror.Mirror
 	// Every clock is ahead by passed, and the witnesses' by wrong as well.
 	passed, wrong atomic.Int64
+	// retiredSignature is a line that the log adds for witnesses alone.
+	retiredSignature string
 }
 
 func (o *outage) now() time.Time { return time.Now().Add(time.Duration(o.passed.Load())) }
@@ -112,7 +119,7 @@ func (o *outage) offer(log *viewtest.Log, witnesses []Witness) {
 	ok(o.t, err)
 	signed := log.Checkpoint(o.now())
 	signed.Cosignatures = nil
-	req := request{tree: stored{tree, store}, text: string(signed.Text(log.Origin)), forWitnesses: log.NoteOf(signed)}
+	req := request{tree: stored{tree, store}, text: string(signed.Text(log.Origin)), forWitnesses: append(log.NoteOf(signed), o.retiredSignature...)}
 	eventually(o.t, "the witnesses cosign", func() bool {
 		_, refusals := n.tryAll(o.t.Context(), req)
 		return refusals == nil
@@ -224,5 +231,31 @@ func TestMirrorsGiveUpACheckpointFromTheFuture(t *testing.T) {
 		return o.deputy.act(t.Context(), &o.cfg) == nil && o.relay.Latest().Time().Sub(o.now()) > time.Hour
 	})
 	o.wrong.Store(0)
+	o.wantCurrent(o.Log.Size())
+}
+
+func TestADeputyIsHeededByWitnessesThatKnowOnlyARetiredKey(t *testing.T) {
+	o := startOutage(t)
+	o.retiredSignature = fmt.Sprintf("— %s %s\n", o.Log.Origin, base64.StdEncoding.EncodeToString(make([]byte, 68)))
+	n, err := new(notary).with(Config{WitnessRoots: o.cfg.WitnessRoots}, o.env())
+	ok(t, err)
+	defer n.client.CloseIdleConnections()
+	for i, w := range o.cfg.Witnesses[:3] { // too many to do without
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: strings.TrimPrefix(w.URL, "https://")})
+		proxy.Transport = n.client.Transport
+		strict := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			if !bytes.Contains(body, []byte(o.retiredSignature)) {
+				w.WriteHeader(http.StatusForbidden)
+				return
+			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			proxy.ServeHTTP(w, r)
+		}))
+		defer strict.Close()
+		o.cfg.Witnesses[i].URL = strict.URL
+	}
+	o.offer(o.Log, o.cfg.Witnesses)
+	o.passed.Store(int64(time.Hour))
 	o.wantCurrent(o.Log.Size())
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
 
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/parcel"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
@@ -126,4 +128,18 @@ func (r request) parcel(ctx context.Context, index, from uint64) ([]byte, error)
 	}
 	bundle := tiles.Bundle(entries[min(from-index*tiles.Width, uint64(len(entries))):])
 	return parcel.Parcel{Note: r.forWitnesses, Index: index, Proof: proof, Bundle: bundle}.Marshal(), nil
+}
+
+// anyKeptNote returns a tree's note as the log gave it to one of the witnesses, with the signatures of keys that only witnesses know.
+// A deputy cannot check those, and the witness may lie. So each call picks one at random, or none.
+func (n *notary) anyKeptNote(ctx context.Context, tree checkpoint.Tree) []byte {
+	ctx, cancel := context.WithTimeout(ctx, deputySpread)
+	defer cancel()
+	notes := [][]byte{nil}
+	for _, p := range n.parcels(ctx, tree.Size-1, 0) {
+		if p.Checkpoint.Tree == tree {
+			notes = append(notes, p.Note)
+		}
+	}
+	return notes[rand.N(len(notes))]
 }
