@@ -28,16 +28,16 @@ func (d depositor) expired(now time.Time) bool { return !d.Until.IsZero() && now
 
 func depositorsPath(cfg Config) string { return filepath.Join(string(cfg.DataDir), depositorsFile) }
 
-// depositorsWith returns the peers, and those of the earlier depositors that still have time.
+// depositorsWith returns the peers, and those of the last removal if they still have time.
 func depositorsWith(peers []Peer, earlier []depositor, now time.Time) (all []depositor) {
 	for _, p := range peers {
 		all = append(all, depositor{Key: p.Key})
 	}
+	justRemoved := func(d depositor) bool { return d.Until.IsZero() && !hasKey(peers, d.Key) }
 	for _, d := range earlier {
-		if d.Until.IsZero() {
-			d.Until = now.Add(formerGrace)
-		}
-		if !hasKey(peers, d.Key) && !d.expired(now) {
+		if justRemoved(d) {
+			all = append(all, depositor{d.Key, now.Add(formerGrace)})
+		} else if !hasKey(peers, d.Key) && !d.expired(now) && !slices.ContainsFunc(earlier, justRemoved) {
 			all = append(all, d)
 		}
 	}

@@ -274,7 +274,7 @@ func FuzzParseRequest(f *testing.F) {
 
 func FuzzParseReport(f *testing.F) {
 	fleet, seed := viewtest.NewFleet(1, time.Now()), viewtest.Seed()
-	w := newWitness(Config{Origin: fleet.Log.Origin, LogKeys: fleet.Root.Log.Keys}, serve.Env{}, viewtest.Seed(), nil, nil)
+	w := newWitness(Config{Origin: fleet.Log.Origin, LogKeys: fleet.Root.Log.Keys}, serve.NewEnv("witness"), viewtest.Seed(), nil, nil)
 	peer, reporter := notesign.NewWitnessSigner("peer", seed).Key(), sign.NewSigner[reportKind](seed)
 	f.Add(fleet.Log.Note(time.Now()))
 	own := head{note: fleet.Log.Note(time.Now())}
