@@ -177,10 +177,7 @@ func TestALostDiskThatTurnsUpAfterAReclaimCountsAsEmpty(t *testing.T) {
 	c.audit(0, 1, 2)
 	c.stop(0, 1, 2)
 	putBack()
-	c.rewrite(0, func(d *consensus.Disk) { // as after many more elections
-		d.Term += 1 << 20
-		d.Entries = append(d.Entries, &pb.Entry{Term: new(d.Term), Index: new(d.Entries[len(d.Entries)-1].GetIndex() + 1)})
-	})
+	c.raiseTerm(0, 1<<20)
 	c.start(0, 1, 2)
 	c.wantAllKept()
 }
