@@ -9,7 +9,6 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // crowd returns phones whose clocks follow the calendar, once each has been answered.
@@ -20,18 +19,18 @@ func (y *year) crowd() *crowd {
 	return phones
 }
 
-// sixHoursWithoutTheLog returns how the first stage went in which a question failed, or nil.
 // To the fleet a jump of the calendar is a pause of every machine. So the crowd asks between the jumps, once one phone has been answered.
-func sixHoursWithoutTheLog(t *testing.T, jump time.Duration) (failures *tally) {
+// A jump of an hour outlasts every quote.
+func TestIncidentTheWholeLogIsDownForSixHours(t *testing.T) {
 	playIncident(t)
 	y := startOnCalendar(t, 6)
 	phones := y.crowd()
 	y.awaitDeputies()
 	phones.wantAllRight("as the log dies", func() { y.kill("log-1", "log-2", "log-3"); time.Sleep(20 * time.Second) })
-	for step := range int(6 * time.Hour / jump) {
-		y.advance(jump)
+	for step := range 6 {
+		y.advance(time.Hour)
 		y.ask(t.TempDir())
-		sum := phones.during(func() {
+		phones.wantAllRight(fmt.Sprint(y.ahead, " without it"), func() {
 			y.crashNode(mtls.NodeName(uint32((step + 1) % 6)))
 			for _, name := range []string{fmt.Sprint("platform-", step%6+1), fmt.Sprint([]string{"gateway-", "relay-", "issuer-"}[step%3], step/3%3+1)} {
 				y.kill(name)
@@ -39,28 +38,12 @@ func sixHoursWithoutTheLog(t *testing.T, jump time.Duration) (failures *tally) {
 				time.Sleep(12 * time.Second)
 			}
 		})
-		if t.Log(y.ahead, "without it:", sum); sum.right != sum.asked {
-			return sum
-		}
 	}
 	phones.wantAllRight("as the log returns", func() {
 		y.startServers("log-1", "log-2", "log-3")
 		y.do("seat", "out", "--dir", y.dir, "0")
 		oneRound()
 	})
-	return nil
-}
-
-func TestIncidentTheWholeLogIsDownForSixHours(t *testing.T) {
-	if failures := sixHoursWithoutTheLog(t, 30*time.Minute); failures != nil {
-		t.Error(failures)
-	}
-}
-
-// A jump of an hour outlasts a quote, and a platform looks at the log only every 20 s.
-func TestKnownIssueIncidentMachinesThatWakeAfterAnHourShowExpiredQuotes(t *testing.T) {
-	failures := sixHoursWithoutTheLog(t, time.Hour)
-	known.Issue(t, failures != nil && failures.wrong == 0 && failures.failed[blindlot.UntrustedNode] > 0, "%v", failures)
 }
 
 // The calendar moves in steps of 80 s, since a phone adds to its excess only once in 75 s while a third of the seats are lost.

@@ -146,6 +146,7 @@ func (p *Platform) Serve(ctx context.Context) error {
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return p.mirror.Run(ctx) })
+	g.Go(func() error { refreshOnWaking(ctx, p.env.Now, p.refreshLog); return nil })
 	g.Go(func() error { p.recallOrders(ctx, p.current, p.revoked); return nil })
 	for _, s := range p.seats {
 		g.Go(func() error { s.run(ctx); return nil })

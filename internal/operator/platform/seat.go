@@ -175,9 +175,8 @@ func shorten(cause string) string {
 // trust root may not know the last quote's witnesses, and a new approval may refuse the machine.
 // And a quote ages by the witnesses' clocks, which run on while the log is down or this machine is suspended, and may be set back.
 func (s *seat) quoteOutdated() bool {
-	const maxLag = attest.MaxCheckpointAge / 6
 	quoted, latest := s.quoted.Load(), s.mirror.Latest()
-	return quoted != nil && latest != nil && (latest.Root().Version != quoted.Root().Version || latest.Time().Sub(quoted.Time()) > maxLag ||
+	return quoted != nil && latest != nil && (latest.Root().Version != quoted.Root().Version || latest.Time().Sub(quoted.Time()) > maxQuoteLag ||
 		quoted.Time().Sub(latest.Time()) > view.ClockSlack || termsChanged(quoted, latest))
 }
 
