@@ -29,7 +29,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -248,12 +247,8 @@ func TestIncidentOneQuestionInTwoHundredFailsAndAnAlertFires(t *testing.T) {
 	}
 }
 
-// A balancer forwards each TCP connection to a relay, after a header.
-type balancer struct {
-	header string
-	// resets makes it close a connection with bytes unread, as many do.
-	resets bool
-}
+// A balancer forwards each TCP connection to a relay, after a header. It closes one with bytes unread, as many do.
+type balancer struct{ header string }
 
 const proxyHeader = "PROXY TCP4 192.0.2.1 192.0.2.2 50000 443\r\n"
 
@@ -261,7 +256,7 @@ func TestIncidentABalancerSendsTheProxyProtocolAndAnAlertFires(t *testing.T) {
 	playIncident(t)
 	f := startFleet(t, 3)
 	metrics := f.scrapesEvery(time.Minute)
-	f.crowdBehind(balancer{resets: true}).wantAllRight("behind plain balancers", metrics.forMinutes(5))
+	f.crowdBehind(balancer{}).wantAllRight("behind plain balancers", metrics.forMinutes(5))
 	metrics.wantFiring("RelayHandshakesFailing", false)
 
 	sum := f.crowdBehind(balancer{header: proxyHeader}).during(metrics.forMinutes(8))
@@ -269,13 +264,6 @@ func TestIncidentABalancerSendsTheProxyProtocolAndAnAlertFires(t *testing.T) {
 		t.Error("want every question to fail as offline")
 	}
 	metrics.wantFiring("RelayHandshakesFailing", true)
-}
-
-// Every question should fail as offline. But a reset is also how an overloaded relay refuses a handshake.
-func TestKnownIssueIncidentPhonesTakeABalancersResetsForOverload(t *testing.T) {
-	playIncident(t)
-	sum := startFleet(t, 3).crowdBehind(balancer{header: proxyHeader, resets: true}).during(oneRound)
-	known.Issue(t, sum.failed[blindlot.Busy] > 0, "%v", sum)
 }
 
 func (f *fleet) crowdBehind(b balancer) *crowd {
@@ -301,11 +289,7 @@ func (b balancer) serve(l net.Listener, server string) {
 			defer phone.Close()
 			if relay, err := net.Dial("tcp", server); err == nil {
 				defer relay.Close()
-				hangUp := phone.(*net.TCPConn).CloseWrite
-				if b.resets {
-					hangUp = phone.Close
-				}
-				go func() { io.Copy(phone, relay); hangUp() }()
+				go func() { io.Copy(phone, relay); phone.Close() }()
 				io.Copy(relay, io.MultiReader(strings.NewReader(b.header), phone))
 				io.Copy(io.Discard, phone)
 			}

@@ -48,6 +48,10 @@ var certificateAlerts = []tls.AlertError{42, 43, 44, 45, 46, 48}
 // proxyHeaders are the first five bytes of the two versions of HAProxy's PROXY protocol.
 var proxyHeaders = []string{"PROXY", "\r\n\r\n\x00"}
 
+// notTLSAlert is a fatal unexpected_message, for a connection that does not begin with TLS. crypto/tls sends none,
+// and a phone would take a bare reset for overload.
+var notTLSAlert = []byte{21, 3, 3, 0, 2, 2, 10}
+
 func tcpFailure(err error) failure {
 	record, isRecord := errors.AsType[tls.RecordHeaderError](err)
 	op, isOp := errors.AsType[*net.OpError](err)

@@ -75,6 +75,9 @@ func (s *Server) greet(socket admitted, config *tls.Config, h2 *sock.Handoff) {
 		if !under.Closed() { // otherwise the relay itself has ended it
 			s.counts.failedTCP[tcpFailure(err)].Add(1)
 		}
+		if _, isRecord := errors.AsType[tls.RecordHeaderError](err); isRecord {
+			_, _ = under.Write(notTLSAlert) // a client that has gone needs none
+		}
 		under.Abort()
 	case c.tls.ConnectionState().NegotiatedProtocol == "h2":
 		h2.Give(c.tls)
