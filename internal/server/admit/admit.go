@@ -38,6 +38,8 @@ const (
 	// Such a wait counts as backlogDelay, which holds new work back and leaves alone what has begun.
 	staleAfter   = 400 * time.Millisecond
 	backlogDelay = 2 * newTarget
+	// A phone that has met overload sends a resume again after resentAfter, so an older hello of that kind is no longer awaited.
+	resentAfter = time.Second
 	// The process counts as short of CPU once its own delay reaches starvedDelay, and for starvedTicks afterwards.
 	starvedDelay = newTarget / 2
 	starvedTicks = 10
@@ -268,7 +270,7 @@ func (g *Gate) handshake(p refusal.Priority, waited time.Duration) (paid bool, w
 	stale := g.fresh.engaged.Load() && waited > staleAfter
 	switch {
 	case p == refusal.Begun:
-		return false, briefWait, !stale && g.Continue() // The phone of a stale hello has sent another by now.
+		return false, briefWait, (!stale || waited < resentAfter) && g.Continue()
 	case p == refusal.Unstated && !g.severity.flood.Load():
 		g.handshakes.exempt()
 	case g.handshakes.refuses(p, waited):

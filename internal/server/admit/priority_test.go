@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -99,4 +100,39 @@ func TestAWaitThatEveryTurnOfTheProcessHasIsNoReasonToRefuse(t *testing.T) {
 			t.Errorf("with a lag of %v, %d of 20 passed", lag, passed)
 		}
 	}
+}
+
+// flooded returns a Gate that new questions have long swamped. It needs a simulated clock.
+func flooded() *rig {
+	r := newRig()
+	for range 2 * lastsAfter {
+		r.ask(200, 2*newTarget, 2*newTarget)
+	}
+	return r
+}
+
+func TestALateResumeIsTakenWhileItsPhoneStillWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := flooded()
+		for waited, want := range map[time.Duration]bool{700 * time.Millisecond: true, 2 * time.Second: false} {
+			if _, _, ok := r.Handshake(carrier, refusal.Begun, waited); ok != want {
+				t.Errorf("after %v: admitted %v", waited, ok)
+			}
+		}
+	})
+}
+
+// A TCP connection states no priority before its handshake, so a resume's is refused as often as a new question's.
+func TestKnownIssueAFloodKeepsOutResumesOverTCP(t *testing.T) {
+	refused := 0
+	synctest.Test(t, func(*testing.T) {
+		r := flooded()
+		for range 100 {
+			r.ask(200, 0, 2*newTarget)
+			if _, ok := r.Connection(after(2*newTarget + leavingTime)); !ok {
+				refused++
+			}
+		}
+	})
+	known.Issue(t, refused > 0, "%d of 100 connections were reset", refused)
 }
