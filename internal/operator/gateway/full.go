@@ -75,12 +75,22 @@ func (s *seats) inReach() error {
 	return nil
 }
 
-// reach returns what relays are told of the gateway's links.
-func (s *seats) reach() (reach hop.Reach) {
-	lost, watcher := s.inReach() != nil, s.watcher.Load()
+// reach returns what relays are told of the gateway's links. It must be called often.
+func (s *seats) reach() hop.Reach {
 	// The watcher knows before any phone is told that its seat is down, so its next try meets another gateway.
-	if lost || watcher != nil && watcher.CutOff() {
-		reach |= hop.FewNodes
+	if watcher := s.watcher.Load(); watcher != nil && watcher.CutOff() {
+		s.cutOffAt.Store(new(time.Now()))
+		return hop.FewNodes
 	}
-	return reach
+	if s.inReach() != nil {
+		return hop.FewNodes
+	}
+	return 0
+}
+
+// doubtsItself reports whether most nodes have just been overdue together. The trouble may then be the gateway's own queue
+// or route, so it blames no seat until the last of them has had time to answer.
+func (s *seats) doubtsItself() bool {
+	at := s.cutOffAt.Load()
+	return at != nil && time.Since(*at) < hop.LongestRoute
 }

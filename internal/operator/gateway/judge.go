@@ -86,7 +86,7 @@ func serveBundle(q *request, content []byte) error {
 	case err == nil && n.Serving:
 		q.reply(n.bundleReply)
 		q.loop().bundles.Inc()
-	case q.loop().seats.poolOf(number).coldStart.underWay.Load():
+	case q.loop().seats.poolOf(number).coldStart.underWay.Load(), q.loop().seats.doubtsItself():
 		q.reply(coldStartReply)
 		q.loop().outcomes.Refused(errSeatDown)
 	default:

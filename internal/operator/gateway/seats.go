@@ -46,6 +46,7 @@ type seats struct {
 	running   sync.WaitGroup
 	counted   censusCache
 	pools     pools
+	cutOffAt  atomic.Pointer[time.Time] // when most nodes were last overdue together, or nil
 
 	// Only follow uses these.
 	region   region

@@ -8,7 +8,7 @@ import "time"
 const (
 	// A survey pings surveySize links, and needs leastSurvey. It ends once promptFifths of them have answered,
 	// so a zone that is slow or lost does not count.
-	surveySize, leastSurvey = 16, 8
+	surveySize, leastSurvey = 16, 3
 	promptFifths            = 2
 	// After a survey that found no lag, the next waits for surveyRest.
 	surveyRest = 100 * time.Millisecond

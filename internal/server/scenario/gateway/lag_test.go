@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -143,4 +145,32 @@ func TestAGatewayThatIsFarFromMostNodesRefusesNoQuestion(t *testing.T) {
 			t.Error("with a queue on top of the distance, no question was refused")
 		}
 	})
+}
+
+// A phone pays to leave a seat only once a request for its bundle has blamed it.
+func TestRoutesThatGrowAtOnceHaveNoSeatBlamed(t *testing.T) {
+	for _, seats := range []int{4, 24} {
+		t.Run(fmt.Sprint(seats), func(t *testing.T) {
+			new(bed).play(t, world.Config{Seats: seats, Node: `{"slots": 100}`}, func(w *bed) {
+				w.engine = repeats(5)
+				time.Sleep(20 * time.Second) // The watch starts with more patience.
+				w.askSteadily(time.Second)
+				for seat := range attest.Seat(seats) {
+					w.setDistance(seat, 200*time.Millisecond)
+				}
+				var bundles []*call
+				for range 30 {
+					w.askSteadily(50 * time.Millisecond)
+					for seat := range attest.Seat(seats) {
+						bundles = append(bundles, w.post(exchange.BundleRequest(seat), nil))
+					}
+				}
+				time.Sleep(3 * time.Second)
+				blames := slices.DeleteFunc(bundles, func(c *call) bool { return !errors.Is(c.refusal(), problem.SeatUnavailable) })
+				if len(blames) > 0 {
+					t.Errorf("live seats were blamed %d times", len(blames))
+				}
+			})
+		})
+	}
 }
