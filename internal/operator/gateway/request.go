@@ -132,6 +132,10 @@ func (q *request) reply(message []byte) {
 	q.sealer.Discard() // A plain answer may have broken off.
 	if latest := q.loop().keys.mirror.Latest(); latest != nil && latest.Root().Hardware {
 		message = replies.Widen(message)
+	} else if len(message) > exchange.ReplySize { // A node has offered a bundle whose size would show the relay its seat.
+		if message = seatDownReply; q.spent {
+			message = exchange.Refusal(errSeatDown, false)
+		}
 	}
 	sealed, err := q.seal(message, true)
 	switch {
