@@ -82,3 +82,28 @@ So a few links in a hundred had moved. We think that misses come in bursts, and 
 
 **That change did not win the delay back.** In [the last comparison](where-the-cpu-goes.md#the-last-comparison-with-68e117b), on another guest and 10 s longer, a chunk's p50 was 7.2 to 7.6 ms and its p99 20.5 to 20.9, which is worse than with four misses.
 So the guess of bursts was probably wrong: more links may simply miss about one tick in 100, which is where the rule acts. The two rules never ran side by side. A longer `GatewayLag` is the next thing to try.
+
+## A margin for each answer
+
+Shifts [hid neither a seat's first answers nor its open ones](bugs/late-chunks-group-answers.md), and let one tick in 100 miss for good. No rule that learns from misses can hide the first miss.
+
+| Option | Verdict |
+|---|---|
+| Start each link on the early side | Hides the first answers of a near node, and moves the edge for all others |
+| A margin of 2 ms | The gateway would have to read its socket once more in each step, and a busy node is often later than that |
+| Send padding in place of a late chunk | Only the node can seal a chunk, and binary HTTP has no padding before its end. Released phones would refuse it |
+| **An answer's first paced chunk waits at least a step, and the others keep to its schedule** | Shipped. A delay that varies by up to 10 ms does not show, at any distance and from the first answer on |
+
+Shifts now only shorten the wait. The gateway no longer uses a piece's word for when the next is due to let it out early: a chunk that is too late for its stride waits for the next.
+
+**It costs 10 ms on each paced chunk,** by construction: on the test bed a near node's chunk takes 14 ms, and took 4. One that is over a step late takes 44 ms, and took 24. An answer whose first paced chunk was a step late waits 34 ms throughout.
+First outputs and ends wait no longer. The target of 10 ms for a chunk's p99, which was already missed, cannot be met this way. It was not measured on real machines.
+
+Two tests held the old delays, one of them the very step that a relay saw. They now hold the new ones as exactly.
+
+Two things were overlooked at first:
+
+- The margin could stretch the silence before a first heartbeat to 310 ms. No wait now goes beyond 300 ms of silence.
+- The reset of a lost link flushed a waiting chunk off the stride. It now waits for that chunk.
+
+**What is left.** A node that falls over 10 ms behind still makes its answers late together. A longer margin only moves that limit, since the gateway has nothing to send until the node does.

@@ -76,6 +76,7 @@ func (d *datagrams) invite(b *link.Batch, l *nodeLink) {
 	d.mu.Unlock()
 	l.invited.Store(true)
 	l.Notify(b, datagram.Invitation{Link: l.id, Port: d.socket.Port}.Append(nil))
+	l.tickEarlier(b, margin)
 }
 
 // forget is for a link that has ended.

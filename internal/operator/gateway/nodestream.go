@@ -37,10 +37,10 @@ type nodeStream struct {
 	uncredited int           // how much of the answer has come since the node's last credit
 	window     *atomic.Int32 // set while it counts among the seat's unanswered
 	overtook   tick          // when a piece that waits behind a gap was to leave, if it is not paced
-	announced  tick          // when the next piece should leave, by the last one's word, or 0
-	pacedAt    tick          // the step for which the last paced bytes came
-	shifts     uint32        // the link's, when the stream was opened
-	begun      bool          // some of the answer has come
+	silentFrom tick          // when the stream was opened, or its latest bytes leave
+	playout    playout
+	shifts     uint32 // the link's, when the stream was opened
+	begun      bool   // some of the answer has come
 }
 
 // openStream replaces the request's stream, if it has one, by one to n, which may be nil. The node learns of it with the first Send.
@@ -55,6 +55,7 @@ func (q *request) openStream(n *node) (*nodeStream, error) {
 		return nil, errSeatDown
 	}
 	s.stream.Hold() // Only the outbox gives credit.
+	s.silentFrom = s.loop.now
 	q.out.source = s
 	if s.link.invited.Load() {
 		s.loop.seats.datagrams.expect(s)
@@ -153,7 +154,6 @@ func (s *nodeStream) handle(e *event, p []byte) {
 func (s *nodeStream) takePiece(p datagram.Piece, leave departure) {
 	l := s.loop
 	came := max(l.now, leave.at) // A paced piece counts as having come at its tick, however early it was collected.
-	var announced tick
 	switch {
 	case !leave.paced:
 		s.overtook = leave.at
@@ -161,10 +161,9 @@ func (s *nodeStream) takePiece(p datagram.Piece, leave departure) {
 		leave = departure{at: s.overtook}
 	default:
 		leave = s.onStride(leave)
-		announced = leave.at + ticks(p.Next)
 	}
 	err := l.pieces.Take(&s.response, p, came.duration(), func(p []byte, last bool) {
-		if s.overtook, s.announced = 0, announced; last {
+		if s.overtook = 0; last {
 			link.Finish(s.stream)
 		}
 		s.deliver(p, last, leave)
@@ -176,6 +175,7 @@ func (s *nodeStream) takePiece(p datagram.Piece, leave departure) {
 
 func (s *nodeStream) deliver(p []byte, last bool, leave departure) {
 	s.leaveWindow()
+	s.silentFrom = max(leave.at, s.request.out.notBefore)
 	if s.uncredited += len(p); s.uncredited > maxUncredited {
 		s.request.refuse(errSeatDown)
 		return

@@ -98,7 +98,7 @@ func (o *outbox) send(sealed *link.Buffer, last bool, leave departure) {
 func (o *outbox) cut() {
 	l := o.loop
 	at := max(l.now, o.notBefore) + ticks(pace.Step+rand.N(cutSpread-2*pace.Step))
-	l.queue.add(l.clock.onGrid(at), write{o, writeCut})
+	l.queue.add(l.clock.onGrid(max(at, o.sendAt)), write{o, writeCut})
 }
 
 // close drops what is queued, since the relay has gone or has had the last of it.

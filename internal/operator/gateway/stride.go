@@ -5,17 +5,21 @@ import (
 	"sync/atomic"
 
 	"larchmere.example/blindlot/internal/server/datagram"
+	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/pace"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
-// Nodes tick once in each stride of the grid. The step at which a node's chunks come would show its clock, and so its seat.
-// So the gateway holds them until the start of its own next stride. Only a chunk that has missed the stride for which it was
-// announced leaves in between. A relay sees each miss, and cannot see a hold. So the gateway has a node tick earlier after
-// a few misses, and later only once that would cause none. journal/strides.md has the measurements.
+// Nodes tick once in each stride of the grid. The step at which a node's chunks come would show its clock, and so its seat,
+// and chunks that were late together would show that their answers share a node. So chunks leave only at the start of the
+// gateway's own strides, and each answer waits long enough that its later chunks can come a step late and still leave in time.
+// Shifting a node's ticks only shortens that wait. journal/strides.md has the measurements.
 
 const (
 	stride = tick(pace.Stride / pace.FineStep)
-	// A tick of a node that comes for a stride's second step is late, and one that comes for its third is early for the next.
+	// margin is the least wait of an answer's first paced chunk.
+	margin = tick(pace.Step / pace.FineStep)
+	// A tick of a node is in time if its margin ends as a stride starts. One step after that it is late, and two steps after it is early for the next stride.
 	lateStep, earlyStep = stride / 3, 2 * stride / 3
 
 	// Each late tick adds missCost to a node's misses, and each that is in time takes one off. Above maxMisses the node
@@ -29,23 +33,53 @@ const (
 
 // onStride returns when paced bytes may leave that have come in time for a step of the grid.
 func (s *nodeStream) onStride(came departure) departure {
-	if !came.paced {
+	if !came.paced || s.playout.isFast(came.at) {
 		return came
 	}
-	gap := came.at - s.pacedAt
-	if s.pacedAt = came.at; 0 < gap && gap < stride {
-		return came // A pace that is shorter than a stride uses every step alike.
-	}
 	l := s.loop
-	past := (came.at + l.strideOffset) % stride
+	past := (came.at + margin + l.strideOffset) % stride
 	// A gateway that is behind cannot tell when the bytes came.
 	if l.now <= came.at && s.link.invited.Load() && s.link.alignment.needsShift(s.shifts, came.at, past) {
-		s.link.SendFrame(l.b, datagram.FrameShift, 0, datagram.AppendShift(l.spare(), (stride-past).duration()))
+		s.link.tickEarlier(l.b, past)
 	}
-	if start := came.at - past; past > 0 && (s.announced == 0 || s.announced > start+stride/2) {
-		came.at = start + stride
-	}
+	// The wait must not make a silence longer than phones expect. The relay knows when that silence began, and so learns nothing from its end.
+	heartbeatDue := max(s.silentFrom, s.request.timedFrom) + ticks(timing.NodeHeartbeat)
+	came.at = max(came.at, min(came.at+s.playout.wait(past), heartbeatDue))
 	return came
+}
+
+// tickEarlier shifts the node's ticks, for the streams that are opened from now on.
+func (l *nodeLink) tickEarlier(b *link.Batch, by tick) {
+	l.SendFrame(b, datagram.FrameShift, 0, datagram.AppendShift(nil, (stride-by).duration()))
+}
+
+// A playout is the schedule on which one stream's paced chunks leave.
+type playout struct {
+	first, last tick // the steps for which the first and the latest paced bytes came
+	gaps        tick // how many lie between those
+	// usual is how far into a stride the first chunk's margin ended, once fixed is set.
+	usual tick
+	fixed bool
+}
+
+// isFast notes bytes that came for a step, and reports whether the stream's pace is shorter than a stride. Such a pace uses every step alike.
+func (p *playout) isFast(step tick) bool {
+	if p.first == 0 {
+		p.first, p.last = step, step
+	} else if step > p.last {
+		p.last, p.gaps = step, p.gaps+1
+	}
+	return p.last-p.first+margin < p.gaps*stride
+}
+
+// wait returns how long a chunk waits whose margin ends so far into a stride. One that comes a step
+// before or after the stream's usual time gets the stride that it would have had at that time.
+func (p *playout) wait(past tick) tick {
+	if !p.fixed {
+		p.usual, p.fixed = past, true
+	}
+	late := (past-p.usual+stride+stride/2)%stride - stride/2
+	return margin + (stride-p.usual)%stride - late
 }
 
 // An alignment follows the steps at which one node's paced chunks come. Every loop uses it.

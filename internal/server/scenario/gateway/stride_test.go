@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -12,7 +11,11 @@ import (
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
+
+// margin is how late a chunk may reach the gateway and still leave in time.
+const margin = paceStep
 
 // To a gateway, a node that is far away is like one whose clock is behind. These seats' chunks come at each step of a stride.
 func TestTheStepOfAChunkHidesItsNodesClock(t *testing.T) {
@@ -50,7 +53,7 @@ func (p *phone) delays(c *call) (delays []time.Duration) {
 	return delays
 }
 
-func TestANodeWithAWrongClockSoonLosesLessThanAStep(t *testing.T) {
+func TestANodeWithAWrongClockSoonLosesLessThanAStepBeyondTheMargin(t *testing.T) {
 	for behind := 500 * time.Microsecond; behind < paceStride; behind += 7 * time.Millisecond {
 		t.Run(fmt.Sprint(behind), func(t *testing.T) {
 			simulateUntapped(t, func(w *bed) {
@@ -62,7 +65,7 @@ func TestANodeWithAWrongClockSoonLosesLessThanAStep(t *testing.T) {
 				c := p.ask()
 				time.Sleep(2 * time.Second)
 				for _, delay := range p.delays(c)[1:12] {
-					if delay >= behind+paceStep {
+					if delay < behind+margin || delay >= behind+margin+paceStep {
 						w.t.Fatalf("chunks took %v", p.delays(c))
 					}
 				}
@@ -71,13 +74,37 @@ func TestANodeWithAWrongClockSoonLosesLessThanAStep(t *testing.T) {
 	}
 }
 
-func TestAChunkThatMissesItsStrideWaitsOnlyAStep(t *testing.T) {
+// A relay that saw a node's answers fall behind together would know that they share a seat.
+func TestOpenAnswersKeepTheirPaceWhenTheirNodeFallsAStepBehindOrCatchesUp(t *testing.T) {
+	for near := 500 * time.Microsecond; near < paceStride; near += 7 * time.Millisecond {
+		for _, blocked := range []bool{false, true} {
+			t.Run(fmt.Sprint(near, " UDP blocked: ", blocked), func(t *testing.T) {
+				simulateUntapped(t, func(w *bed) {
+					w.engine = stamps
+					var calls []*call
+					for _, behind := range []time.Duration{0, margin, 0, margin / 2, margin, 0} {
+						w.changeWay(0, func(p *simnet.Path) { p.Delay, p.NoUDP = near+behind, blocked })
+						calls = append(calls, w.phone("q").ask())
+						time.Sleep(3 * time.Second) // That is long enough for a shift.
+					}
+					for n, c := range calls {
+						if err := checkPace(c.arrivals()); err != nil {
+							w.t.Errorf("answer %d: %v", n, err)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAChunkThatIsLaterThanTheMarginWaitsOneStride(t *testing.T) {
 	simulateUntapped(t, func(w *bed) {
 		w.engine = stamps
 		p := w.phone("q")
 		c := p.ask()
 		time.Sleep(time.Second)
-		w.setDistance(0, gatewayLag+time.Millisecond)
+		w.setDistance(0, gatewayLag+margin+time.Millisecond)
 		time.Sleep(400 * time.Millisecond)
 		w.setDistance(0, 0)
 		time.Sleep(time.Second)
@@ -85,8 +112,47 @@ func TestAChunkThatMissesItsStrideWaitsOnlyAStep(t *testing.T) {
 		for _, delay := range p.delays(c)[1:] {
 			count[delay]++
 		}
-		if late := count[gatewayLag+paceStep]; len(count) != 2 || count[gatewayLag] == 0 || late < 2 || late > 3 {
+		if late := count[gatewayLag+margin+paceStride]; len(count) != 2 || count[gatewayLag+margin] == 0 || late < 2 || late > 3 {
 			w.t.Errorf("chunks took %v", p.delays(c))
+		}
+	})
+}
+
+// journal/strides.md says why no margin can hide every delay.
+func TestKnownIssueARelaySeesANodeFallOverAStepBehind(t *testing.T) {
+	var uneven error
+	simulateUntapped(t, func(w *bed) {
+		c := w.phone("q").ask()
+		time.Sleep(time.Second)
+		w.setDistance(0, 2*margin)
+		time.Sleep(time.Second)
+		uneven = checkPace(c.arrivals())
+	})
+	known.Issue(t, uneven != nil, "%v", uneven)
+}
+
+// Releases serve side by side in a rollout, and a relay could tell their nodes apart by any of these figures.
+// They are those of the last release, so do not change them.
+func TestHeartbeatsKeepTheSizeAndPaceOfTheLastRelease(t *testing.T) {
+	const size, gap, leastFirstGap = 296, 270 * time.Millisecond, 210 * time.Millisecond
+	simulateCell(t, 0, func(c *cell) {
+		c.engine = thinks(time.Minute)
+		var calls []*call
+		for range 300 {
+			calls = append(calls, c.phone("q").ask())
+			time.Sleep(time.Millisecond)
+		}
+		c.sendAll(c.askers()[:20], question)
+		for _, s := range only(c.watch(2*time.Second), func(s sighting) bool { return s.index > 0 }) {
+			if s.size != size {
+				c.t.Fatalf("a heartbeat had %d bytes", s.size)
+			}
+		}
+		for _, call := range calls {
+			times := call.arrivals()
+			if first := times[0].Sub(call.sentAt); first < leastFirstGap || first > timing.NodeHeartbeat || times[2].Sub(times[1]) != gap || checkPace(times) != nil {
+				c.t.Fatalf("a question of %v got heartbeats at %v", call.sentAt, times)
+			}
 		}
 	})
 }
@@ -99,41 +165,22 @@ var edgesOfAStride = map[string]simnet.Path{
 	"mostly a step early":     {Delay: gatewayLag + 2*paceStep - 700*time.Microsecond},
 }
 
-// unsteadyAnswers asks a seat at each edge 30 times. It describes each answer whose pace was uneven, but for the first few.
-func unsteadyAnswers(t *testing.T, few int) (found []string) {
-	var mu sync.Mutex
-	t.Run("ways", func(t *testing.T) {
-		for name, way := range edgesOfAStride {
-			t.Run(name, func(t *testing.T) {
-				simulateUntapped(t, func(w *bed) {
-					w.engine, way.Jitter = repeats(15), time.Millisecond
-					w.changeWay(0, func(p *simnet.Path) { *p = way })
-					for n := range 30 {
-						c := w.phone("q").ask()
-						time.Sleep(3 * time.Second)
-						if err := checkPace(c.arrivals()); err != nil && n >= few {
-							mu.Lock()
-							found = append(found, fmt.Sprintf("%s, answer %d: %v", name, n, err))
-							mu.Unlock()
-						}
+func TestASeatAtTheEdgeOfAStrideNeverMissesIt(t *testing.T) {
+	t.Parallel()
+	for name, way := range edgesOfAStride {
+		t.Run(name, func(t *testing.T) {
+			simulateUntapped(t, func(w *bed) {
+				w.engine, way.Jitter = repeats(15), time.Millisecond
+				w.changeWay(0, func(p *simnet.Path) { *p = way })
+				for n := range 30 {
+					c := w.phone("q").ask()
+					time.Sleep(3 * time.Second)
+					if err := checkPace(c.arrivals()); err != nil {
+						w.t.Errorf("answer %d: %v", n, err)
 					}
-				})
+				}
 			})
-		}
-	})
-	return found
-}
-
-func TestKnownIssueASeatAtTheEdgeOfAStrideMissesItAtFirst(t *testing.T) {
-	t.Parallel()
-	found := unsteadyAnswers(t, 0)
-	known.Issue(t, len(found) > 0, "%q", found)
-}
-
-func TestASeatAtTheEdgeOfAStrideSoonStopsMissingIt(t *testing.T) {
-	t.Parallel()
-	for _, answer := range unsteadyAnswers(t, 10) {
-		t.Error(answer)
+		})
 	}
 }
 
