@@ -22,7 +22,10 @@ const (
 	hedgeDelay = 250 * time.Millisecond
 )
 
-var errNoTile = problem.New(problem.Unavailable, "no log replica gave that part of the log")
+var (
+	errNoTile    = problem.New(problem.Unavailable, "no log replica gave that part of the log")
+	errNotStored = problem.New(problem.Unavailable, "this relay has not stored that part of the log yet")
+)
 
 // A lane carries the fetches of one kind of caller, so that no kind waits behind another.
 type lane struct {
@@ -31,7 +34,7 @@ type lane struct {
 	slots  chan struct{}
 }
 
-// onDemand returns a reader that takes the tiles that it lacks from any replica, as strangers' requests may make it.
+// onDemand returns a reader that fetches the tiles that it lacks, as strangers' requests may make it.
 // It waits for patience in all. A fetch goes on after that, and leaves its tile for whoever asks next.
 func (m *Mirror) onDemand(e edge, l *lane, patience time.Duration) reader {
 	deadline := time.Now().Add(patience)
@@ -46,16 +49,25 @@ func (m *Mirror) onDemand(e edge, l *lane, patience time.Duration) reader {
 }
 
 // fetch returns the first copy of a tile or bundle that a replica gives and that is sound.
+// A relay looks on its disk first, and for a phone nowhere else.
 func (m *Mirror) fetch(l *lane, t tlog.Tile, sound func([]byte) bool) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(m.env.Background(), fetchTime)
 	defer cancel()
 	select {
 	case l.slots <- struct{}{}:
 		defer func() { <-l.slots }()
-		return m.hedge(ctx, t, sound)
 	case <-ctx.Done():
 		return nil, errNoTile
 	}
+	if m.keepsHistory && t.L != tiles.Entries {
+		if data := m.storedTile(t); sound(data) {
+			return data, nil
+		}
+		if l == &m.forPhones {
+			return nil, errNotStored
+		}
+	}
+	return m.hedge(ctx, t, sound)
 }
 
 func (m *Mirror) hedge(ctx context.Context, t tlog.Tile, sound func([]byte) bool) ([]byte, error) {

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
 func TestALongAbsentPhoneWaitsForNoTile(t *testing.T) {
 	w := newWorld(t, 1)
+	w.id = w.party.Identity(mtls.Gateway, "gateway") // A relay keeps every tile.
 	ancient := w.Log.Size()
 	w.grow(70_000)
 	m, _ := w.start()

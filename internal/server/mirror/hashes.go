@@ -17,7 +17,7 @@ import (
 
 const (
 	// A mirror holds the hashes of the last recentEntries, and so serves phones that have asked since
-	// then without the log's help. Older tiles are fetched when needed, and some are kept.
+	// then from memory. Older tiles come from a relay's disk, or else from the log, and some are kept.
 	recentEntries = 1 << 16
 	maxTiles      = recentEntries/tiles.Width + 64 // of 16 KiB each
 )

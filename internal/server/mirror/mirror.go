@@ -1,7 +1,7 @@
 // Package mirror is how a server follows the log. A mirror verifies each new
 // checkpoint against the trust root, never goes back, and keeps the log's recent
 // hashes, so that it can answer any number of phones without asking the log
-// anything. Neither its memory nor its disk grows with the log.
+// anything. Its memory does not grow with the log, nor does its disk, except at a relay.
 //
 // It sees only public data, and the tree size that a phone asks from.
 package mirror
@@ -64,6 +64,8 @@ type Mirror struct {
 	bundles bundleCache
 
 	forPhones, forMonitors lane
+	// keepsHistory is set at a relay, which must hide from the operator what its phones ask for.
+	keepsHistory bool
 
 	// heard is when the newest request was sent that a replica in touch with its leader answered
 	// with no more than state holds, while witnesses still cosigned for the log. confirmed counts its later answers too, and those of a deputy that is current.
@@ -108,7 +110,11 @@ type reply struct {
 // New returns a mirror that starts from what dataDir holds. It adds metrics and
 // a readiness check to env.
 func New(cfg Config, id *mtls.Identity, dataDir config.Path, env serve.Env) (*Mirror, error) {
-	return newMirror(cfg, id.HTTPClient(mtls.Log), id.HTTPClient(mtls.Issuer), dataDir, env)
+	m, err := newMirror(cfg, id.HTTPClient(mtls.Log), id.HTTPClient(mtls.Issuer), dataDir, env)
+	if err == nil {
+		m.keepsHistory = id.Self().Role == mtls.Relay
+	}
+	return m, err
 }
 
 // NewSparing is New for a role that has thousands of servers. Such a mirror asks one replica every
@@ -163,6 +169,9 @@ func (m *Mirror) Run(ctx context.Context) error {
 	} else {
 		wg.Go(func() { m.followReplicas(ctx) })
 		wg.Go(func() { m.followDeputies(ctx) })
+	}
+	if m.keepsHistory {
+		wg.Go(func() { m.keepHistory(ctx) })
 	}
 	m.keepSaved(ctx)
 	wg.Wait()

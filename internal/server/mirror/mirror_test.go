@@ -80,13 +80,18 @@ func (w *world) serve(handlers ...http.Handler) {
 	}
 }
 
-func (w *world) start() (m *mirror.Mirror, stop func()) {
+func (w *world) open() *mirror.Mirror {
 	env := serve.NewEnv("relay")
 	env.Log = slog.New(slog.DiscardHandler)
 	m, err := mirror.New(w.cfg, w.id, config.Path(w.dir), env)
 	if err != nil {
 		w.t.Fatal(err)
 	}
+	return m
+}
+
+func (w *world) start() (m *mirror.Mirror, stop func()) {
+	m = w.open()
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
 	wg.Go(func() { m.Run(ctx) })
@@ -327,6 +332,7 @@ func TestADamagedCacheIsFetchedAgain(t *testing.T) {
 
 func TestAMirrorOfALongLogHoldsOnlyItsEnd(t *testing.T) {
 	w := newWorld(t, 1)
+	w.id = w.party.Identity(mtls.Gateway, "gateway") // A relay keeps every tile.
 	ancient := w.Verified(time.Now()).Memory()
 	w.grow(150_000)
 	lately := w.Verified(time.Now()).Memory()
@@ -347,6 +353,9 @@ func TestAMirrorOfALongLogHoldsOnlyItsEnd(t *testing.T) {
 	stop()
 	if info, err := os.Stat(filepath.Join(w.dir, "mirror-tiles")); err != nil || info.Size() > 3<<20 {
 		t.Errorf("its tiles: %v, %v", info, err)
+	}
+	if _, err := os.Stat(filepath.Join(w.dir, "mirror-hashes-0")); err == nil {
+		t.Error("it has a file that grows with the log")
 	}
 	w.serve(dead, dead, dead)
 	m, _ = w.start()

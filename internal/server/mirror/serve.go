@@ -28,7 +28,7 @@ func (m *Mirror) Handler() http.Handler {
 // View returns the encoded view for a phone with that tree size and root version.
 // A phone that is ahead gets the newest there is, which it refuses as
 // view.Behind before it tries another relay. Callers must not change the bytes.
-// It may wait for viewPatience, if the phone has been away so long that its proof needs the log's help.
+// It may wait for viewPatience, if the phone has been away so long that its proof needs a tile that is not in memory.
 func (m *Mirror) View(size uint64, rootVersion uint32) ([]byte, error) {
 	return m.view(size, rootVersion, func(e edge) reader { return m.onDemand(e, &m.forPhones, viewPatience) })
 }
