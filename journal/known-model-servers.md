@@ -39,7 +39,7 @@ Its cache of compiled schemas was a surprise. We timed xgrammar 0.2.9 alone, on 
 | 512 MiB | 955, 0.05, 4.9, 0.04 |
 | 0 | 976, 0.06, 1,056, 919 |
 
-A schema can hold a user's own list of medicines, so we require 0. It costs a compilation for each change of schema, and it still keeps the last one. A random comment in each schema would close that, and was not tried.
+A schema can hold a user's own list of medicines, so we require 0. It costs a compilation for each change of schema, and it still keeps the last one. [A comment in each schema](bugs/vllm-keeps-the-last-schema.md) now closes that, except for tools.
 vLLM's other backends for schemas were not looked at. No real vLLM has been started with these lists.
 
 ## Control tokens

@@ -111,7 +111,7 @@ func (e *Engine) startCache(ctx context.Context, config *launch.Model, checked b
 	var err error
 	switch {
 	case e.dialect.vLLM:
-		e.server.namesMedia = true
+		e.server.isVLLM = true
 		if slices.Contains(config.Args, "--no-enable-prefix-caching") && !slices.Contains(config.Args, "--enable-prefix-caching") {
 			return nil
 		}

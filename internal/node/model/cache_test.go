@@ -22,6 +22,7 @@ type saltedServer struct {
 	ignoresSalt, hidesReuse bool
 	prompts                 map[string][]string
 	photos                  []string
+	last                    string // the newest request
 	read                    int
 }
 
@@ -38,6 +39,7 @@ func (v *saltedServer) serve(w http.ResponseWriter, r *http.Request, body string
 		io.WriteString(w, `{}`)
 		return
 	}
+	v.last = body
 	var request struct {
 		Messages []struct{ Content json.RawMessage }
 		Salt     string `json:"cache_salt"`

@@ -51,8 +51,8 @@ type server struct {
 	// contextTokens is how many tokens a prompt and its answer may have together, if the server says so, as vLLM does.
 	contextTokens int
 	progress      progress
-	// namesMedia says that the server takes a name for each photo and recording, as vLLM does.
-	namesMedia bool
+	// isVLLM says that the server has caches which its salt does not reach: of photos, recordings and compiled constraints.
+	isVLLM bool
 	// isLlama says that the server is llama.cpp, for which the node applies stop strings itself.
 	isLlama bool
 	// slots is set in the tester's way to a llama.cpp that caches, so that a test saves the chat whose slot it takes.
@@ -264,7 +264,8 @@ func (s *server) completeOnce(ctx context.Context, at placement, r chat.Request,
 		r.Messages[i].Reasoning = chat.Reasoning(r.Messages[i].ReasoningContent)
 	}
 	var options []json.Options
-	if s.namesMedia {
+	if s.isVLLM {
+		at.saltConstraint(&r)
 		options = append(options, at.namingMedia())
 	}
 	request := streamed{Request: &r, placement: at, ReturnProgress: true}
