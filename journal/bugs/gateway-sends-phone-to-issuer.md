@@ -9,8 +9,7 @@
 **Fix.** The visit now needs a reason that no gateway gives: the key has changed, or the storage may be a backup, or a question has failed. The limit is stored, and is once a day under one key.
 A folder shows a restore by the inode of a file that each batch rewrites. The stamp that guards the redraws would not do: a gateway can change it, by causing a redraw.
 
-**What is left.** An app's own `Storage` shows no restore, so there a dead wallet and a gateway that lies look the same. Either the question fails or the gateway causes a visit.
-It causes the visit, at most once a day under one key (`TestKnownIssueAGatewayCanSendAnAppWithItsOwnStorageToAnIssuer`).
+**What was left.** An app's own `Storage` always counted as a possible backup. [That has ended too](own-storage-can-be-sent-to-issuer.md).
 
 **Test.** `TestRefusalsRenewAWalletSeldom`, `TestAGatewayCannotSendAPhoneToAnIssuerUnnoticed`, `TestARestoredFolderFailsNoQuestionAndAnUnseenRestoreOne`.
 

@@ -23,7 +23,7 @@ type Refills struct {
 	// Renewed is when refusals last sent the device to an issuer, and RenewedEpoch that of the key at the time.
 	Renewed      time.Time `json:"renewed,omitzero"`
 	RenewedEpoch uint32    `json:"renewed_epoch,omitempty"`
-	// Failed says that since the last batch a question has failed after its tokens were refused.
+	// Failed says that since the last batch a question has failed after its tokens were refused, or an app's own storage has lost its stamp.
 	Failed bool `json:"failed,omitempty"`
 	// Brief says that a client was closed as its only question ended, and that none has asked several since.
 	Brief bool `json:"brief,omitempty"`
@@ -33,8 +33,8 @@ type Refills struct {
 	Quota  Quota             `json:"quota,omitzero"`
 	Abroad map[string]*Quota `json:"abroad,omitempty"`
 
-	// Unrestored says that the storage is surely no backup from before its last batch. Only a Dir can tell.
-	Unrestored bool `json:"-"`
+	// Restored says that the storage has been restored or copied since its last batch. Only a Dir can tell.
+	Restored bool `json:"-"`
 }
 
 // Quota is what issuers have told a device of its account's quota.
@@ -64,9 +64,6 @@ func (r *Refills) QuotaAt(tag [8]byte) *Quota {
 	r.Abroad[key] = cmp.Or(r.Abroad[key], new(Quota))
 	return r.Abroad[key]
 }
-
-// Restored reports whether the storage shows that it has been restored or copied since its last batch.
-func (r Refills) Restored() bool { return r.Batch != 0 && !r.Unrestored }
 
 // ReadRefills returns the stored Refills.
 func ReadRefills(ctx context.Context, s Storage) (Refills, error) {
@@ -124,7 +121,7 @@ func loadRefills(s Storage) (r Refills, err error) {
 	if err != nil || len(data) == 0 || data[0] != refillsVersion || json.Unmarshal(data[1:], &r) != nil {
 		return Refills{}, err
 	}
-	r.Unrestored = r.Batch != 0 && r.Batch == batchStamp(s)
+	r.Restored = r.Batch != 0 && r.Batch != batchStamp(s)
 	return r, nil
 }
 

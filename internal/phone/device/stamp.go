@@ -30,6 +30,9 @@ func noteRestore(s Storage, st *State) (stamped bool, err error) {
 	}
 	if !latest {
 		st.Draws.Restored()
+		if _, isDir := s.(*Dir); !isDir { // A Dir can tell whether its wallet is affected.
+			_ = updateRefills(s, func(r *Refills) { r.Failed = true }) // or a question fails, and notes that
+		}
 	}
 	return stamped, nil
 }

@@ -172,15 +172,35 @@ func TestAGatewayCannotTimeTheRefillOfAProgramThatEndsEachTime(t *testing.T) {
 	})
 }
 
-// journal/bugs/dead-wallet-fails-questions.md says why this is left.
-func TestKnownIssueAGatewayCanSendAnAppWithItsOwnStorageToAnIssuer(t *testing.T) {
+func TestAGatewayCannotSendAnAppWithItsOwnStorageToAnIssuer(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answer("first")
 		time.Sleep(5 * time.Minute)
 		batches := countBatches(f)
 		refuseTokens(f, 3)
 		p.answer("q")
-		known.Issue(t, batches.Load() > 0, "three refusals sent the phone to an issuer %d times", batches.Load())
+		if batches.Load() > 0 {
+			t.Errorf("three refusals sent the phone to an issuer %d times", batches.Load())
+		}
+	})
+}
+
+// The phone sees just what it sees when a gateway lies.
+func TestAnAppsOwnStorageThatIsRestoredWithItsStampFailsOneQuestion(t *testing.T) {
+	simulate(t, func(_ *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.answer("first")
+		backup := p.state().Wallet
+		for i := range backup.Tokens {
+			p.answer(fmt.Sprint(i))
+		}
+		p.Close()
+		p.change(func(st *device.State) { st.Wallet = backup })
+		p.restart()
+		p.fail("restored", blindlot.Unavailable)
+		for range 3 * len(backup.Tokens) {
+			p.answer("restored")
+			time.Sleep(time.Second)
+		}
 	})
 }
 

@@ -139,7 +139,7 @@ func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, ren
 	}
 	known, _ := device.ReadRefills(ctx, r.Storage) // the batch matters more than a sign of a restore
 	err = r.save(ctx, func(w *device.Wallet) {
-		if renewal || known.Restored() { // the batch's note will end that sign of a restore
+		if renewal || known.Restored { // the batch's note will end that sign of a restore
 			doubt(w, m)
 		}
 		// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.
