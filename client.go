@@ -105,7 +105,7 @@ func (c *Client) PrepareAskContext(ctx context.Context, question []byte) {
 }
 
 // PrepareChat is PrepareAsk for the draft of a chat completion request. It uploads the draft's largest photo,
-// so the user may go on typing. Call it when the user attaches a photo.
+// so the user may go on typing. Call it when the user attaches a photo. A draft has no headers, so name the chat if its requests carry an API key.
 func (c *Client) PrepareChat(draft []byte) { c.PrepareChatContext(context.Background(), draft) }
 
 // PrepareChatContext is PrepareChat for a chat that ctx names. See [WithChat] and [Client.PrepareContext].

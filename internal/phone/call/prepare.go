@@ -71,8 +71,7 @@ func (d *Device) Plans(now Time, st *device.State, model string, draft *Draft) (
 	tie, chatSeat, hasChat := draws.NewestChat(pool, now.Wall)
 	var photo, chatPhoto []byte
 	if draft != nil {
-		// A draft lacks the headers that its question will have, so it may be any sender's.
-		if seating := draws.Claim(draft.Content.In(pool).From(digest{}), now.Wall); seating.Kind == draw.Later || seating.Kind == draw.Retry {
+		if seating := draws.Claim(draft.Content.In(pool), now.Wall); seating.Kind == draw.Later || seating.Kind == draw.Retry {
 			tie, chatSeat, hasChat = seating.Tie, seating.Pick, true
 			chatPhoto, mayDraw = draft.photo(d.kept.historySize(now, seating)), false
 		} else {

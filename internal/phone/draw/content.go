@@ -172,7 +172,9 @@ func (s *State) answerMarks(c Content) []Mark {
 	if !turn.unprompted {
 		return marks
 	}
-	isGreeting := func(m Mark) bool { return slices.Contains(s.Greetings, m) }
+	isGreeting := func(m Mark) bool { // Those of older states name no sender.
+		return slices.Contains(s.Greetings, m.greeting(s.sender(c))) || slices.Contains(s.Greetings, m)
+	}
 	if isGreeting(s.mark(turn.answer)) || slices.ContainsFunc(marks, isGreeting) {
 		return nil
 	}

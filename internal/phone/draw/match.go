@@ -83,8 +83,14 @@ func (s *State) history(c Content) history {
 	return h
 }
 
-// maxGreetings bounds State.Greetings.
+// maxGreetings bounds one sender's part of State.Greetings, and MaxChats the whole.
 const maxGreetings = 16
+
+// greeting returns the mark of an answer as a sender's greeting. Its first half is the sender's, so that no other can test a guess at it.
+func (m Mark) greeting(sender Mark) Mark {
+	copy(m[:len(m)/2], sender[:])
+	return m
+}
 
 // noteGreeting remembers what the assistant says before any user in a new chat. No node has lately said that,
 // so it is the app's own, and a seat that gave it as an answer must not attract the chats that open with it.
@@ -92,9 +98,12 @@ func (s *State) noteGreeting(c Content) {
 	if len(c.earlier) == 0 || !c.earlier[0].unprompted {
 		return
 	}
-	greeting := s.mark(c.earlier[0].answer)
-	s.Greetings = append(slices.DeleteFunc(s.Greetings, func(m Mark) bool { return m == greeting }), greeting)
-	s.Greetings = s.Greetings[max(0, len(s.Greetings)-maxGreetings):]
+	sender := s.sender(c)
+	greeting := s.mark(c.earlier[0].answer).greeting(sender)
+	own := slices.DeleteFunc(slices.Clone(s.Greetings), func(m Mark) bool { return m == greeting || m != m.greeting(sender) })
+	oldest := own[:max(0, len(own)+1-maxGreetings)]
+	s.Greetings = append(slices.DeleteFunc(s.Greetings, func(m Mark) bool { return m == greeting || slices.Contains(oldest, m) }), greeting)
+	s.Greetings = s.Greetings[max(0, len(s.Greetings)-MaxChats):]
 }
 
 // A likeness says how much a request resembles a chat. Each field counts only among chats that are equal in those before it.

@@ -87,3 +87,48 @@ func TestATieOfAnOlderStateBecomesItsNextSenders(t *testing.T) {
 	p.wantOf(t, c.content().From(bob), 2, Free)
 	p.wantOf(t, single(0).From(bob), 3, Free)
 }
+
+const personalGreeting = "Good morning, Ann. How have you been since we last spoke of your measles?"
+
+// echoed has a node give a text as its answer to a sender, and returns how that sender's chat which opens with the text is then seated.
+func (p *phone) echoed(from hash, text string) Kind {
+	q, _ := p.ask(newChat("Say it").content().From(from))
+	p.End(q, Answered, text, p.now)
+	q, _ = p.ask(window("Be kind.", text, "my knee").content().From(from))
+	return q.Kind
+}
+
+func (p *phone) greeted(from hash, text string) {
+	q, _ := p.ask(window("Be kind.", text, "Fine.").content().From(from))
+	p.End(q, Answered, "Good.", p.now)
+}
+
+func TestNoSendersSeatConfirmsAnothersGreeting(t *testing.T) {
+	for _, guess := range []string{personalGreeting, "Well! " + personalGreeting} {
+		p := newPhone()
+		p.greeted(ann, personalGreeting)
+		if kind := p.echoed(bob, guess); kind != Later {
+			t.Errorf("%q was seated as %v", guess, kind)
+		}
+	}
+}
+
+func TestOtherSendersPushOutNobodysGreeting(t *testing.T) {
+	p := newPhone()
+	p.greeted(ann, personalGreeting)
+	for n := range byte(3 * maxGreetings) {
+		p.greeted(bob, fmt.Sprint(n, personalGreeting))
+		p.greeted(hash{3, n}, personalGreeting)
+	}
+	if kept := len(p.Greetings); kept != 1+4*maxGreetings || p.echoed(ann, personalGreeting) != Free {
+		t.Errorf("a seat attracted a chat by its greeting, or %d greetings are too many", kept)
+	}
+}
+
+func TestAGreetingOfAnOlderStateStillProtectsEverySender(t *testing.T) {
+	p := newPhone()
+	p.Greetings = []Mark{p.mark(window("Be kind.", personalGreeting, "Fine.").content().earlier[0].answer)}
+	if p.echoed(ann, personalGreeting) != Free || p.echoed(bob, personalGreeting) != Free {
+		t.Error("a seat attracted a chat by its greeting")
+	}
+}

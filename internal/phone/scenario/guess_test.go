@@ -260,3 +260,20 @@ func TestWrongGuessesCostASampledChatNothingAndAnyOtherOneTurn(t *testing.T) {
 		})
 	}
 }
+
+// A draft that continues no chat makes a draw, which saves the next question a round trip.
+func TestADraftThatGuessesAnothersChatIsPreparedLikeAnyOther(t *testing.T) {
+	for user, wantDraw := range map[string]bool{"ann": false, "bob": true, "": true} {
+		t.Run(user, func(t *testing.T) {
+			simulateGuesses(t, shortAnswer, func(t *testing.T, p *guessedProxy) {
+				p.secretOf(sender{fields: message{"user": "ann"}}, "I have measles")
+				draft, _ := json.Marshal(message{"user": user, "messages": []message{says("user", "I have measles"), says("assistant", shortAnswer), says("user", "and?")}})
+				p.PrepareChat(draft)
+				time.Sleep(5 * time.Second)
+				if drew := p.state().Draws.Held != nil; drew != wantDraw {
+					t.Errorf("the draft made a draw: %v", drew)
+				}
+			})
+		})
+	}
+}
