@@ -65,9 +65,14 @@ func TestKnownIssueAVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings(t *testing
 	known.Issue(t, o.unfair(), "a quarter of the seats read %d of %d second turns", o.read, o.turns)
 }
 
-func TestAVictimsFewLaterTurnsAreFairIfNoOpeningBreaks(t *testing.T) {
-	if o := (openingStory{chats: 400, goesOnEvery: 10, breaks: func(bool, int) bool { return false }}).play(t); o.unfair() || o.refused > 0 {
-		t.Error("want every second turn answered, and about a quarter read")
+func TestAVictimsFewLaterTurnsAreFairIfBadSeatsEndTheirAnswers(t *testing.T) {
+	for name, othersBreak := range map[string]bool{"all seats do": false, "the servers cut the others'": true} {
+		t.Run(name, func(t *testing.T) {
+			s := openingStory{chats: 400, goesOnEvery: 10, breaks: func(bad bool, _ int) bool { return othersBreak && !bad }}
+			if o := s.play(t); o.unfair() || o.refused > 0 {
+				t.Error("want every second turn answered, and no more than about a quarter read")
+			}
+		})
 	}
 }
 
