@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"sync/atomic"
 	"testing"
@@ -99,18 +97,13 @@ func TestANodeTunnelsOnlyGatewaysAndOnlyToItsSeatsFormerNodes(t *testing.T) {
 
 func TestASeatThatVacatesOnEveryLinkHasFewLinksAndNoSayInTheLag(t *testing.T) {
 	new(bed).play(t, world.Config{Seats: 4}, func(w *bed) {
-		w.Node(0).Crash()
-		hostile := w.Net.Start(w.Node(0).Name)
-		defer hostile.Crash()
-		ctx := machine.With(context.Background(), hostile)
 		var links atomic.Int32
-		go sock.Serve(ctx, must(sock.Listen(ctx, w.Node(0).Addr())), link.ServerConfig(w.Identity(mtls.Node, mtls.NodeName(0)).ServerConfig()), func(c *tls.Conn) {
+		defer w.impersonate(func(l *link.Link) {
 			links.Add(1)
 			defer links.Add(-1)
-			l := link.New(c, link.Options{})
 			l.Notify(nil, nodestate.State{Vacated: true}.Append(nil))
 			_ = l.Run()
-		})
+		})()
 		time.Sleep(30 * time.Second)
 		w.setDistance(0, 400*time.Millisecond)
 		for range 60 {
