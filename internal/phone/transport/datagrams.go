@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // Until it has heard from a phone twice, a relay may send only three times the bytes that it has received. So a first
@@ -19,7 +21,6 @@ import (
 // fill two datagrams.
 const (
 	amplification = 3
-	datagramSize  = 1280
 	// Beside its response, a relay sends handshakeSize, and certificatesSize more to a phone with no ticket.
 	// The first covers the packets' own headers too, and the second a public chain of RSA keys.
 	handshakeSize    = 1000
@@ -32,14 +33,22 @@ const (
 // helloPadding is protocol names that no server picks.
 var helloPadding = slices.Repeat([]string{strings.Repeat("-", 250)}, 4)
 
+// datagramSizeFor returns the size of a connection's datagrams, which states its first request's priority.
+func datagramSizeFor(p refusal.Priority, relay net.Addr) int {
+	if udp, ok := relay.(*net.UDPAddr); ok && udp.IP.To4() == nil {
+		return p.HelloSize() - refusal.IPv6Headers
+	}
+	return p.HelloSize()
+}
+
 // pad returns how many copies the first flight of r needs, and makes room for them in config's hello if it must.
 // A request with time to spare can wait a round trip for the rest of its reply.
-func pad(config *tls.Config, hasTicket bool, r *request) (copies int) {
+func pad(config *tls.Config, hasTicket bool, r *request, datagramSize int) (copies int) {
 	if !r.options.Urgent {
 		return 0
 	}
 	reply := handshakeSize + cmp.Or(r.options.ReplySize, usualReply)
-	sent := datagramSize + int(min(r.size(), maxCopies*datagramSize))
+	sent := datagramSize + int(min(r.size(), int64(maxCopies*datagramSize)))
 	if !hasTicket {
 		config.NextProtos = append(config.NextProtos, helloPadding...)
 		reply += certificatesSize

@@ -92,6 +92,7 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, first *request) 
 	ticket = t.stillHere(ticket, socket)
 	tlsConfig := q.sessions.tlsConfig(t, c, to.host, ticket)
 	tlsConfig.CurvePreferences = cheapestCurve
+	size := datagramSizeFor(first.options.Priority, socket.RemoteAddr())
 	config := &quic.Config{
 		Versions:                []quic.Version{quic.Version1},
 		HandshakeIdleTimeout:    connectTime / 2,
@@ -99,12 +100,12 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, first *request) 
 		MaxIncomingStreams:      -1,
 		MaxIncomingUniStreams:   -1,
 		DisablePathMTUDiscovery: true,
-		InitialPacketSize:       uint16(first.options.Priority.HelloSize()),
+		InitialPacketSize:       uint16(size),
 	}
 	if q.pushed {
 		config.MaxIncomingUniStreams = 1
 	}
-	packets := &datagrams{Conn: socket, heard: q.heard, begun: make(chan struct{}), copies: pad(tlsConfig, ticket != nil, first)}
+	packets := &datagrams{Conn: socket, heard: q.heard, begun: make(chan struct{}), copies: pad(tlsConfig, ticket != nil, first, size)}
 	q.conn, err = quic.DialEarly(q.life, packets, serverAddr{}, tlsConfig, config)
 	if err != nil {
 		return err

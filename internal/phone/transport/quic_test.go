@@ -38,6 +38,15 @@ func (p *phone) sendsEarly(r *fronttest.Relay, size int) {
 	p.tcpHangs.Store(false)
 }
 
+func TestNoDatagramIsTooLargeForTheSmallestIPv6Path(t *testing.T) {
+	const leastMTU, headers = 1280, 40 + 8
+	for p := range refusal.Begun + 1 {
+		if size := datagramSizeFor(p, &net.UDPAddr{IP: net.IPv6loopback}); size+headers > leastMTU || size < 1200 {
+			t.Errorf("the priority %q has datagrams of %d bytes", p, size)
+		}
+	}
+}
+
 func TestATicketFromTCPCarriesEarlyData(t *testing.T) {
 	t.Parallel()
 	party := fronttest.NewParty(t)

@@ -133,7 +133,7 @@ func (h *shard) admit(a quic.Attempt) quic.Verdict {
 // helloPriority returns the priority that a phone has stated by the size of its first datagram.
 func helloPriority(size int) refusal.Priority {
 	for p := refusal.Spare; p <= refusal.Begun; p++ {
-		if size == p.HelloSize() {
+		if size == p.HelloSize() || size == p.HelloSize()-refusal.IPv6Headers {
 			return p
 		}
 	}

@@ -30,3 +30,6 @@ func ParsePriority(value string) Priority {
 // HelloSize returns the size of the first datagram of a QUIC connection that is opened for a request with this priority.
 // A relay can read that without any of the work that a refusal is meant to spare it.
 func (p Priority) HelloSize() int { return 1280 - int(p) }
+
+// IPv6Headers is taken off a HelloSize over IPv6, so that the packet fits the smallest path.
+const IPv6Headers = 48
