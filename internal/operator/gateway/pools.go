@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
+	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -52,6 +53,9 @@ func serveRoom(q *request, content []byte) error {
 	if len(content) != 1 || content[0] >= pool.Most {
 		return problem.New(problem.Malformed, "a request for room holds a pool's place in 1 byte")
 	}
-	q.reply(replies.Room(q.loop().seats.pools.each[content[0]].Wait()))
+	wait := q.loop().seats.pools.each[content[0]].Wait()
+	if q.reply(replies.Room(wait)); wait > 0 {
+		q.loop().outcomes.Refused(nodestate.ErrBusy)
+	}
 	return nil
 }

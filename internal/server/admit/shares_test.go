@@ -180,3 +180,13 @@ func TestKnownIssueHundredsOfAddressesKeepNewQuestionsOut(t *testing.T) {
 	got := compete(t, bundles(1, anyOf(1000)), asking(0.5, refusal.New, anyPhone))
 	known.Issue(t, got[1] < 0.25, "%.2f of the new questions got in", got[1])
 }
+
+// Refusing so many takes all of the relays' CPU.
+func TestKnownIssueOneHostsHellosUseUpARelay(t *testing.T) {
+	var during census
+	synctest.Test(t, func(*testing.T) {
+		fates := play(usual, stage{load: 0.5, length: 4 * time.Second, hostLoad: 60, claim: refusal.New})
+		during = count(fates, 7*time.Second, 9*time.Second)
+	})
+	known.Issue(t, during.goodput < 0.25, "phones offered 0.5 of the capacity, and got %.2f", during.goodput)
+}

@@ -3,6 +3,8 @@ package link
 import (
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // Of twelve peers, four answer a survey and seven die. The last is heard all the time, and never answers its ping.
@@ -35,4 +37,21 @@ func TestOnePeerCannotKeepASurveyOpen(t *testing.T) {
 			t.Errorf("a minute after a lag of %v, dead peers still get %v more", lagBefore, more)
 		}
 	}
+}
+
+// Eleven of twelve peers die. The last is heard all the time and withholds its pong, as all would behind a queue.
+func TestKnownIssueOnePeerPutsOffTheNewsOfADeadMajority(t *testing.T) {
+	const tick = 50 * time.Millisecond
+	links := map[*Link]*silence{}
+	for i := range 12 {
+		links[new(Link)] = &silence{lives: i == 0}
+	}
+	var unsent Batch
+	var m lagMeter
+	m.survey(&unsent, links)
+	for range time.Second / tick {
+		m.tick(&unsent, links, tick, false)
+	}
+	_, more := m.allowances()
+	known.Issue(t, more > 0, "dead peers get %v more", more)
 }

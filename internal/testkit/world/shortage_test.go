@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -58,4 +59,19 @@ func TestALastingShortageAccusesNobody(t *testing.T) {
 	if n := answered.Load(); n < 50 {
 		t.Errorf("%d answers, where the nodes had time for 80", n)
 	}
+}
+
+// A shortage is left to the nodes for its first 10 s, in case it is a burst.
+func TestKnownIssueAQuestionFromTheOnsetOfAShortageFailsLate(t *testing.T) {
+	var late atomic.Int32
+	t.Run("play", func(t *testing.T) {
+		t.Run("to its end", func(t *testing.T) {
+			overload(t, 12*time.Second, 10*time.Second, func(_ *testing.T, _, took time.Duration, err error) {
+				if err != nil && took > 2*time.Second {
+					late.Add(1)
+				}
+			})
+		})
+	})
+	known.Issue(t, late.Load() > 0, "%d questions failed after over 2 s", late.Load())
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -173,4 +174,15 @@ func TestRoutesThatGrowAtOnceHaveNoSeatBlamed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueARouteOfOver600msIsTakenForAQueue(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 8, Node: `{"slots": 100}`}, func(w *bed) {
+		w.engine = echo
+		for seat := range attest.Seat(8) {
+			w.setDistance(seat, 450*time.Millisecond)
+		}
+		overloaded := func(c *call) bool { return errors.Is(c.refusal(), problem.Overloaded) }
+		known.Issue(w.t, slices.ContainsFunc(w.askSteadily(6*time.Second), overloaded), "an idle gateway said that it is overloaded")
+	})
 }

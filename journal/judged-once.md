@@ -1,0 +1,42 @@
+# Judging a question once
+
+## The problem
+
+The guards against overload caused outages of their own. A relay guessed whether a burst would end, counted all pools together, and took distance for a queue.
+
+## Relays
+
+A refusal now books the next second that has room, and names it in `Retry-After`. The phone's deadline decides whether to wait. All figures here are from the model in `admit/crowd_test.go`, with the phone's real state machine.
+
+| Rule | Failed in a tenfold burst of 4 s, of about 13,700 |
+|---|---|
+| Wait a second, or give up | 5,313 |
+| A book that shrinks while new questions get in | 130 to 222. Early places are sparse, so it forgot real bookings |
+| A book that closes while more begin to wait than end | 0 to 178. It closed just after the burst |
+| **A book that closes only while new questions exceed the capacity** | 0 in seven seeds of eight, and 1 in the other |
+
+At three times the capacity for 25 s, 0 or 1 of 21,000 refusals takes over 2 s. Goodput is 0.90, where it was 0.92.
+**The cost:** a question from the first seconds of a lasting overload may wait 26 s for its answer, where it waited 16 s or failed. While the book then empties, nearly all new questions are refused.
+
+A phone once gave up at its seventh refusal, which failed a few that had time left. We first let every question shorten its waits near its deadline. In `busy-devices.json` those then reached full nodes with 3 s to go, and 55 failed at the deadline. Now only a question that has waited 8 s does so.
+
+We kept stated priorities, the valve and the limit on handshakes. A booked question must be able to say that it has waited, and the other two were tuned on real starved relays, which the model does not replace. So this change adds code, where it was meant to remove some.
+
+## Pools
+
+| Who refuses a full pool's questions | Verdict |
+|---|---|
+| The relay, told the pool by the phone | It would learn which model each user asks |
+| The phone, told the full pools by the relay | A relay could name any pool, and learn the model from whether the phone went on |
+| The gateway, at the bundle | That is after the draw, so it counts toward the steering alarm, and must not end the question early |
+| **The gateway, asked before the draw** | Built. A relay says only that some pool is short |
+
+We also booked places in pools, twice, and undid it. The workloads count an answer in the window in which it was asked, so serving the first seconds' questions in order starves the next window.
+
+| Code | Goodput in `overload.json`, which needs 0.8 | In `busy-devices.json`, which needs 0.7 |
+|---|---|---|
+| Before | 0.835 | 0.817 |
+| Each refusal books | 0.733; 0.687 | 0.609; 0.589 |
+| Only a phone that will wait books, and the longest wait shrinks slowly | 0.667, and refusals took 2.4 s | 0.587 |
+
+Other work shared the cores in all of these runs, most in the last row. A shortage is therefore still left to the nodes for 10 s, and **a question from those seconds can fail late**: `world.TestKnownIssueAQuestionFromTheOnsetOfAShortageFailsLate`.
