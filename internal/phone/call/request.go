@@ -349,7 +349,8 @@ func (c *Call) fail(now Time, id question.ID, fault question.Fault) {
 	if fault.Cause == question.Overloaded {
 		c.device.routes.noteOverload(now, now.Wall)
 	}
-	if fault.Cause == question.Busy && c.machine.Attempts() > 1 {
+	// Only a device with several questions in flight asks often enough to raise the steering alarm in one burst.
+	if fault.Cause == question.Busy && c.machine.Attempts() > 1 && c.device.asking > 1 {
 		c.device.routes.short = now.Wall
 	}
 	if fault.Cause != question.Offline && fault.Cause != question.Outdated && id != 0 {

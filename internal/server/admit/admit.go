@@ -323,16 +323,19 @@ func (g *Gate) Read(source netip.Addr, p refusal.Priority, paid bool) (wait int,
 }
 
 // Step is Admit for a request that asks for no view. It is taken for a step of a question that has been let in,
-// and passes, unless its source is over its share.
+// and passes, unless its source is flooding the server.
 func (g *Gate) Step(source netip.Addr) (wait int, ok bool) {
 	if !g.rationing() {
 		return 0, true
 	}
-	p := g.shares.grant(source, refusal.Begun)
+	p := refusal.Begun
+	if g.shares.floods(source) {
+		p = refusal.New
+	}
 	if ok = p == refusal.Begun || g.fresh.take(p); !ok {
 		g.requests.Inc()
 	}
-	g.shares.note(source, p, ok)
+	g.shares.noteStep(source, p, ok)
 	return briefWait, ok
 }
 

@@ -23,6 +23,9 @@ const (
 	// A source is heavy if it makes one in heavyShare of all requests, a quarter as many as the largest, and at least leastHeavy.
 	// No phone does, and few carriers' addresses.
 	heavyShare, leastHeavy = 32, 64
+	// Heavy sources may always have freeClaims passes by their priorities. So when a gateway dies in a deep overload,
+	// all the phones behind a carrier's address can resume.
+	freeClaims = 1024
 )
 
 // An account counts verdicts.
@@ -37,6 +40,17 @@ func (a *account) add(passed bool) {
 
 func (a *account) halve() { a.offered, a.passed = a.offered/2, a.passed/2 }
 
+// A usage counts all of a source's requests, and apart from that its hellos and requests for views, which come first in a question.
+type usage struct {
+	account
+	first account
+}
+
+func (u *usage) halve() {
+	u.account.halve()
+	u.first.halve()
+}
+
 // shares finds the sources whose requests pass more often than everybody else's. Nobody can check a priority,
 // so it must only decide which of a source's requests pass, and not how many. Thousands of phones may share an address,
 // so no source has a limit of its own. But one that offers more must not get all, so while heavy sources
@@ -48,8 +62,8 @@ type shares struct {
 	hash func(netip.Addr) uint64
 
 	mu      sync.Mutex
-	all     account
-	buckets [shareBuckets]account
+	all     usage
+	buckets [shareBuckets]usage
 	largest float64 // that any bucket has offered
 	ticks   int
 	// heavyClaims counts the passes of heavy sources with a priority above that of new work.
@@ -63,34 +77,48 @@ func newSourceHash() func(netip.Addr) uint64 {
 	return func(source netip.Addr) uint64 { return maphash.Comparable(seed, source) }
 }
 
-func (s *shares) of(source netip.Addr) *account {
+func (s *shares) of(source netip.Addr) *usage {
 	return &s.buckets[s.hash(source)%shareBuckets]
 }
 
-// note counts a verdict on a source's hello or request. A heavy source's that was taken as begun counts as passed
-// either way, since it has competed with resumes alone.
+// note counts a verdict on a source's hello or request for a view. A heavy source's that was taken as begun
+// counts as passed either way, since it has competed with resumes alone.
 func (s *shares) note(source netip.Addr, granted refusal.Priority, ok bool) {
 	own := s.of(source)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	passed := ok || granted == refusal.Begun && s.isHeavy(own)
+	own.first.add(passed)
+	s.all.first.add(passed)
+	s.count(own, granted, ok)
+}
+
+// noteStep counts a verdict on any other request.
+func (s *shares) noteStep(source netip.Addr, granted refusal.Priority, ok bool) {
+	own := s.of(source)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.count(own, granted, ok)
+}
+
+func (s *shares) count(own *usage, granted refusal.Priority, passed bool) {
 	own.add(passed)
 	s.all.add(passed)
 	s.largest = max(s.largest, own.offered)
-	if passed && granted > refusal.New && s.isHeavy(own) {
+	if (granted == refusal.Begun || passed && granted == refusal.Waiting) && s.isHeavy(own) {
 		s.heavyClaims++
 	}
 }
 
 // grant returns the priority that a source gets when it states p. To state none is a claim too: that this may be a resume.
 func (s *shares) grant(source netip.Addr, p refusal.Priority) refusal.Priority {
-	own := s.of(source)
+	own, floods := s.of(source), s.floods(source)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
 	case p == refusal.Spare:
 		return p
-	case s.exceeded(own), s.lightRefused && s.isHeavy(own) && 2*s.heavyClaims > s.all.passed:
+	case floods, s.exceeded(own.first):
 		return refusal.New
 	case s.lightFirst && !s.isHeavy(own):
 		return max(p, refusal.Waiting)
@@ -98,13 +126,21 @@ func (s *shares) grant(source netip.Addr, p refusal.Priority) refusal.Priority {
 	return p
 }
 
-func (s *shares) isHeavy(a *account) bool {
+// floods reports whether a source is one of the heavy ones, while their priorities are keeping the others out.
+func (s *shares) floods(source netip.Addr) bool {
+	own := s.of(source)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lightRefused && s.isHeavy(own) && s.heavyClaims > max(s.all.passed/2, freeClaims)
+}
+
+func (s *shares) isHeavy(a *usage) bool {
 	return a.offered >= max(s.all.offered/heavyShare, s.largest/4, leastHeavy)
 }
 
-// exceeded reports whether more of a source's requests have lately passed than would have at the others' rate.
-func (s *shares) exceeded(own *account) bool {
-	rate := (s.all.passed - own.passed + assumedPasses) / (s.all.offered - own.offered + assumedPasses)
+// exceeded reports whether more of a source's first requests have lately passed than would have at the others' rate.
+func (s *shares) exceeded(own account) bool {
+	rate := (s.all.first.passed - own.passed + assumedPasses) / (s.all.first.offered - own.offered + assumedPasses)
 	return own.passed-rate*own.offered > leadByChance*math.Sqrt(own.passed)
 }
 

@@ -190,3 +190,24 @@ func TestKnownIssueOneHostsHellosUseUpARelay(t *testing.T) {
 	})
 	known.Issue(t, during.goodput < 0.25, "phones offered 0.5 of the capacity, and got %.2f", during.goodput)
 }
+
+func TestPhonesBehindOneAddressAllResumeInADeepOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dice := newRig(), rand.New(rand.NewPCG(1, 2))
+		for at := range 200 {
+			time.Sleep(tick)
+			for range 25 {
+				r.Admit(anyPhone(dice), refusal.New, false)
+			}
+			for n := 0; at >= 190 && n < 50; n++ {
+				if _, ok := r.Step(carrier); !ok {
+					t.Fatalf("resume %d was refused", 50*(at-190)+n)
+				}
+			}
+			r.run(1, 2*newTarget, 0)
+		}
+		if _, _, ok := r.Handshake(carrier, refusal.Begun, 0); !ok || !r.rationing() {
+			t.Errorf("after them, a resume's hello: admitted %v, rationing %v", ok, r.rationing())
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -120,6 +121,31 @@ func TestRefreshWorksWithEveryNodeDown(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		if err := newClient(t, w).Refresh(t.Context()); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestADeadPoolSendsOnlyItsOwnQuestionsToAnotherRegion(t *testing.T) {
+	world.Simulate(t, world.Config{Regions: []world.Region{{"eu", 9}, {"us", 2}}}, func(t *testing.T, w *world.World) {
+		w.Log.Update(func(m *manifest.Manifest) {
+			in := func(model, region string, roster manifest.Roster) pool.Pool {
+				return pool.Pool{Name: model + "-" + region, Models: []string{model}, Region: region, Roster: roster, Releases: m.Releases, LeastLive: 1}
+			}
+			w.ApprovePools(m, pool.Table{Pools: pool.List{
+				in("large", "eu", manifest.FirstSeats(8)), in("small", "eu", manifest.NewRoster(8)),
+				in("large", "us", manifest.NewRoster(9)), in("small", "us", manifest.NewRoster(10)),
+			}})
+		})
+		for seat := range attest.Seat(8) {
+			w.Node(seat).Crash()
+		}
+		time.Sleep(15 * time.Second)
+		c := newClientOn(t, w, "phone", "eu", "us")
+		for _, want := range []string{"large-us", "small-eu"} {
+			model, _, _ := strings.Cut(want, "-")
+			if a, err := c.Ask(blindlot.WithModel(t.Context(), model), []byte(want)); err != nil || a.Pool != want {
+				t.Errorf("want an answer from %s, got %+v, %v", want, a, err)
+			}
 		}
 	})
 }
