@@ -165,7 +165,7 @@ func (g *Gate) step(own time.Duration) {
 	g.fresh.step(delay)
 	g.begun.step(delay)
 	g.severity.step()
-	g.shares.step()
+	g.shares.step(g.begun.engaged.Load())
 	if own >= starvedDelay {
 		g.starved.Store(starvedTicks)
 	} else {

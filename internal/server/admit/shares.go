@@ -144,8 +144,8 @@ func (s *shares) exceeded(own account) bool {
 	return own.passed-rate*own.offered > leadByChance*math.Sqrt(own.passed)
 }
 
-// step ends a tick.
-func (s *shares) step() {
+// step ends a tick. limitsBegun says that work which has begun is being refused, whatever its source.
+func (s *shares) step(limitsBegun bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ticks++; s.all.offered < 1 {
@@ -166,5 +166,5 @@ func (s *shares) step() {
 	}
 	offered, passed := s.all.offered-heavy.offered, s.all.passed-heavy.passed
 	s.lightFirst = heavy.offered > offered && 3*heavy.passed > passed
-	s.lightRefused = offered-passed > assumedPasses/2+offered/32
+	s.lightRefused = offered-passed > assumedPasses/2+offered/32 || limitsBegun && offered > leastHeavy
 }
