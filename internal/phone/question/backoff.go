@@ -89,6 +89,9 @@ func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 	case m.resumable(now):
 		// No server may make the question stay away until its node has stopped the answer.
 		b.until = now.Add(min(wait, nextResume))
+		if fault.Cause == Overloaded {
+			b.overloads++ // Any view that it needs then goes first too.
+		}
 	case fault.Cause == Overloaded:
 		m.stayAway(now, f, wait, fault)
 	default:

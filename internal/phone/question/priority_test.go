@@ -24,6 +24,10 @@ func TestARequestsPriorityRisesWithWhatItsRefusalWouldCost(t *testing.T) {
 		"a new question":         {func(*world) {}, []priorities{fresh, fresh, waiting, waiting}},
 		"one that drew ahead":    {func(w *world) { w.Seated(Seating{Ahead: true}) }, []priorities{fresh, fresh, waiting}},
 		"a later turn of a chat": {func(w *world) { w.Seated(Seating{Later: true}) }, []priorities{{refusal.Begun, refusal.Spare}, begun, begun}},
+		"a resume": {func(w *world) {
+			w.Seated(Seating{})
+			w.seat.held = true
+		}, []priorities{{refusal.Begun, refusal.Spare}, begun}},
 	} {
 		w := newWorld(nil)
 		c.begin(w)
