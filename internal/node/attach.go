@@ -147,7 +147,7 @@ func (a *answer) giveWay(b *link.Batch, to envelope.Resume) bool {
 func (a *answer) gotPart() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.awaitsPart = false
+	a.awaitsPart, a.leftAt = false, time.Now()
 	return !a.ended
 }
 
@@ -181,7 +181,11 @@ func (a *answer) Tick(b *link.Batch, at, now time.Time) {
 	if a.awaitsPart && !a.lacksPart {
 		a.leftAt = now // The upload shows that the phone is there, and may leave its link no room for a resume.
 	}
-	if a.reader == nil && now.Sub(a.leftAt) >= max(timing.ReaderWait, a.linger) {
+	wait := timing.ReaderWait
+	if a.awaitsPart {
+		wait = partWait
+	}
+	if a.reader == nil && now.Sub(a.leftAt) >= max(wait, a.linger) {
 		a.stop(b, held.ErrNotHeld)
 		return
 	}

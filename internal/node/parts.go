@@ -19,9 +19,10 @@ import (
 const (
 	// partGrace is how long a question waits for its part to begin before the phone is told.
 	partGrace = time.Second
-	// partWait is how long a question waits for a part that is not arriving.
+	// partWait replaces timing.ReaderWait while a question's part is not arriving. A relay may be keeping the upload until it is whole,
+	// and the phone's resumes may queue behind it. The question holds no slot meanwhile.
 	partWait = 30 * time.Second
-	// maxPartWait bounds that wait, for each part, however often an upload begins. The largest part takes
+	// maxPartWait bounds the whole wait, for each part, whatever the phone does. The largest part takes
 	// nine minutes at 120 kbit/s.
 	maxPartWait = 10 * time.Minute
 	// partOverhead is what each piece of a part is charged apart from its bytes.
@@ -240,11 +241,11 @@ func (s *parts) await(ctx context.Context, keys []envelope.PartKey, overdue func
 		if len(whole) == len(keys) {
 			return whole, nil
 		}
-		var grace, giveUp <-chan time.Time
+		var grace <-chan time.Time
 		if arriving {
 			overdue(false)
 		} else {
-			grace, giveUp = time.After(partGrace), time.After(partWait)
+			grace = time.After(partGrace)
 		}
 		for waiting := true; waiting; {
 			select {
@@ -252,8 +253,6 @@ func (s *parts) await(ctx context.Context, keys []envelope.PartKey, overdue func
 				waiting = false
 			case <-grace:
 				overdue(true)
-			case <-giveUp:
-				return nil, errPartNeverCame
 			case <-ctx.Done():
 				return nil, context.Cause(ctx)
 			}

@@ -20,3 +20,13 @@ Three changes were tried. Each row is one run on a crowded machine, with only ph
 | That limit, and every wait is at least twice the longest such gap, up to 12 s | 2 of 8 |
 
 None was kept. None mends it, the gains are within chance, and the last two would let one slow relay hold a question for longer. The node's 8 s for a reader is under the three round trips that a new connection needs here.
+
+The node [now waits 30 s](slow-upload-outlasts-its-node.md) for a phone whose part is missing. Three more runs followed, again counting only phones that share their uplink.
+
+| Change | Answers lost |
+|---|---|
+| That alone | 3 of 4, in 200 s |
+| With 30 s for the phone's handshakes | 4 of 4, in 130 s. Two of those had begun |
+| With that, and every wait at least three times the last two connects | 3 of 8, in 200 s |
+
+Only the first was kept. A trace of the second showed the phone opening a connection each second, and dropping each after five, where one needs ten. With the third, the five that were answered took 130 to 163 s.

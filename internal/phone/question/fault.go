@@ -110,7 +110,9 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		if m.missHistory() {
 			return
 		}
-		m.seat.part.stored = false
+		if m.seat.part.stored = false; m.seat.held && !m.resumable(now) && m.requests.uploading() {
+			m.backOff.progress = now.Add(-timing.ReaderWait) // The node still has the question, and needs no hurried resumes while it waits.
+		}
 		for _, other := range m.requests.open {
 			if other.need == Part {
 				other.missed = now

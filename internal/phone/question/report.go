@@ -217,7 +217,9 @@ func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 			m.seat.part.stored = true
 		}
 		// The part may have held the message up until now.
-		m.requests.revive(now, Message)
+		if m.requests.revive(now, Message); !r.missed.IsZero() {
+			m.backOff = backOff{progress: now} // The node was waiting for this.
+		}
 	default:
 	}
 }

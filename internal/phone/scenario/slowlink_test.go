@@ -45,9 +45,15 @@ func TestAnUploadOnAVerySlowLinkIsNotSentTwice(t *testing.T) {
 	}
 }
 
-// This is expected to fail. The node sees nothing of a part that a relay holds until it is whole, and gives up after 30 s.
-func TestKnownIssueASlowUploadFailsBehindARelayThatBuffersIt(t *testing.T) {
-	const size, rate = 300_000, 6000
+// The node sees nothing of a part that a relay holds until it is whole.
+func TestASlowUploadPassesARelayThatBuffersIt(t *testing.T) {
+	for _, size := range []int{300_000, 900_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) { uploadThroughABuffer(t, size) })
+	}
+}
+
+func uploadThroughABuffer(t *testing.T, size int) {
+	const rate = 6000
 	simulateDefault(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		preparedOverLink(p, f)
 		overLink(f, func(req *http.Request) (*http.Response, error) {
@@ -61,9 +67,8 @@ func TestKnownIssueASlowUploadFailsBehindARelayThatBuffersIt(t *testing.T) {
 		defer cancel()
 		began := time.Now()
 		_, err := p.Ask(ctx, []byte(photo[:size]))
-		if took := time.Since(began); err != nil || took > size/rate*time.Second*13/10 {
-			t.Skipf("it took %v: %v", took, err)
+		if took := time.Since(began); err != nil || took > time.Duration(size/rate)*time.Second*13/10 {
+			t.Errorf("it took %v: %v", took, err)
 		}
-		t.Error("the fault is gone: make this an ordinary test")
 	})
 }

@@ -298,8 +298,11 @@ func TestAQuestionNeedsNoReaderWhileItsPartArrives(t *testing.T) {
 					upload.send(rest[:20_000], false)
 				}
 				if !ends {
+					const partWait = 30 * time.Second
 					upload.hangUp()
-					time.Sleep(timing.ReaderWait + 2*time.Second)
+					time.Sleep(partWait - time.Second)
+					p.refused(p.send(p.Resume()), problem.PartMissing)
+					time.Sleep(partWait + time.Second)
 					p.refused(p.send(p.Resume()), problem.NotHeld)
 					return
 				}
