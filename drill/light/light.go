@@ -83,6 +83,8 @@ type Memory struct {
 	State *device.State
 	// snapshot is that of State, so that no start of the app verifies it again. It is nil before the first.
 	snapshot *call.Snapshot
+	// ahead is how far its steady clock is ahead of the loop's, by the waits that were cut short.
+	ahead time.Duration
 }
 
 // A Phone asks questions for one device. It is safe for concurrent use.
@@ -175,9 +177,9 @@ func (p *Phone) prepare(ctx context.Context, plans []call.Plan, deadline time.Ti
 func (p *Phone) Ask(ctx context.Context, q client.Question, deliver func([]byte) error) error {
 	spec := question.Call{MaxAttempts: q.MaxAttempts}
 	return p.await(ctx, func(r *run, done func(error)) (claim *call.Update) {
-		r.asking, r.deliver, r.waitingSince = true, deliver, r.loop.Now()
+		r.asking, r.deliver, r.waitingSince = true, deliver, r.now().Steady
 		if deadline, ok := ctx.Deadline(); ok {
-			spec.Deadline = r.loop.Now().Add(time.Until(deadline))
+			spec.Deadline = r.now().Steady.Add(time.Until(deadline))
 		}
 		r.done = func(cause error) { done(r.end(cause)) }
 		asked := describe(q)

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -161,5 +162,42 @@ func TestEveryPieceOfAFlowingAnswerIsDelivered(t *testing.T) {
 		if !errors.Is(err, wantErr) || len(got) < wrongAt || !strings.HasPrefix(want, string(got)) {
 			t.Errorf("with byte %d wrong, the app got %d of %d bytes and %v", wrongAt, len(got), len(want), err)
 		}
+	}
+}
+
+// Each round of the loop takes half a second here, so its clock would need over ten seconds for the phone to notice a silence.
+func TestAStarvedPhoneKeepsItsNodesTimeInMidAnswer(t *testing.T) {
+	f := newFabric(t)
+	f.Engine = func(_ context.Context, _ *fabrictest.Question, write fabrictest.Writer) error {
+		return errors.Join(write("a"), sleep.For(t.Context(), time.Hour))
+	}
+	t.Cleanup(f.Listen().Close)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	rounds := 0
+	p := newPhone(t, f, client.Watcher{Message: func(context.Context, client.Message) {
+		if rounds > 0 {
+			cancel()
+		}
+	}})
+	way := p.fleet.Loop.NewLink(workload.Link{})
+	p.fleet.App.(testApp).transport.Use(way)
+	var starve func()
+	starve = func() {
+		if rounds++; rounds > 12 {
+			t.Error("the phone has not resumed")
+			cancel()
+		}
+		if time.Sleep(500 * time.Millisecond); ctx.Err() == nil {
+			p.fleet.Loop.Post(starve)
+		}
+	}
+	_ = p.Ask(ctx, client.Question{Body: []byte("q")}, func([]byte) error {
+		way.Pause(time.Minute)
+		p.fleet.Loop.Post(starve)
+		return nil
+	})
+	if ctx.Err() == nil {
+		t.Error("the question ended before it resumed")
 	}
 }

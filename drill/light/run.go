@@ -47,12 +47,20 @@ type run struct {
 // now reads a light phone's clocks. Its wall clock is never wrong.
 func (f *Fleet) now() call.Time { return call.Time{Steady: f.Loop.Now(), Wall: time.Now()} }
 
-func (p *Phone) now() call.Time { return p.fleet.now() }
+func (p *Phone) now() call.Time {
+	now := p.fleet.now()
+	now.Steady = now.Steady.Add(p.memory.ahead)
+	return now
+}
 
 func (p *Phone) newRun(ctx context.Context) *run {
 	r := &run{Phone: p, loop: p.fleet.Loop, ctx: ctx}
 	r.transport, _ = p.fleet.App.Transport(ctx)
-	r.timer = p.fleet.Loop.NewTimer(r.step)
+	r.timer = p.fleet.Loop.NewTimer(func() {
+		r.catchUp()
+		r.memory.ahead += r.timer.Early()
+		r.step()
+	})
 	return r
 }
 
@@ -106,8 +114,15 @@ func (r *run) step() {
 	}
 }
 
+// longestStretch is the most that a starved loop may make of a shorter wait in mid-answer. The node counts its 8 s in real time.
+const longestStretch = time.Second
+
 func (r *run) wait(patience time.Duration) {
-	r.timer.Reset(patience)
+	if r.call.Delivered() {
+		r.timer.ResetWithin(patience, longestStretch)
+	} else {
+		r.timer.Reset(patience)
+	}
 	if len(r.open) == 1 && r.open[0].answered >= hurriedPieces {
 		r.flowing, r.patience = r.open[0], patience
 	}

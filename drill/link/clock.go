@@ -27,8 +27,9 @@ func (l *Loop) Elapsed() time.Duration { return l.clock.steady }
 
 // A Timer calls a function on the loop, and goes by [Loop.Now]. Its methods must be called on the loop too.
 type Timer struct {
-	loop *Loop
-	due  moment
+	loop  *Loop
+	due   moment
+	limit moment // in real time
 	// alarm is the entry in the wheel, if there is one, and was set for alarmDue.
 	// That may be early, so that putting a Timer off costs nothing.
 	alarm    *alarm
@@ -44,8 +45,14 @@ type alarm struct {
 func (l *Loop) NewTimer(do func()) *Timer { return &Timer{loop: l, do: do} }
 
 // Reset makes the Timer fire once, no sooner than after d.
-func (t *Timer) Reset(d time.Duration) {
-	t.due = t.loop.clock.steady + min(d, never)
+func (t *Timer) Reset(d time.Duration) { t.ResetWithin(d, never) }
+
+// Early returns how much of its wait a Timer that has just fired still had to go, by [Loop.Now].
+func (t *Timer) Early() time.Duration { return max(t.due-t.loop.clock.steady, 0) }
+
+// ResetWithin is Reset, except that on a loop which is held up the Timer fires once d and limit have both passed in real time.
+func (t *Timer) ResetWithin(d, limit time.Duration) {
+	t.due, t.limit = t.loop.clock.steady+min(d, never), t.loop.clock.began+min(max(d, limit), never)
 	if t.alarm == nil || t.due < t.alarmDue {
 		t.arm()
 	}
@@ -55,7 +62,7 @@ func (t *Timer) arm() {
 	t.Stop()
 	t.alarm, t.alarmDue = &alarm{t}, t.due
 	c := &t.loop.clock
-	t.loop.schedule(t.alarm, tick((c.began+t.due-c.steady)/t.loop.grain)+1)
+	t.loop.schedule(t.alarm, tick(min(c.began+t.due-c.steady, t.limit)/t.loop.grain)+1)
 }
 
 // Stop keeps the Timer from firing.
@@ -68,7 +75,7 @@ func (t *Timer) Stop() {
 func (a *alarm) run(events) {
 	switch t := a.timer; {
 	case t == nil:
-	case t.due > t.loop.clock.steady:
+	case t.due > t.loop.clock.steady && t.limit > t.loop.clock.began:
 		t.arm()
 	default:
 		t.Stop()
