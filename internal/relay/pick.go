@@ -36,7 +36,8 @@ const (
 	suspect
 	stalled
 	fewNodes
-	unfit // for a resume only
+	unfit    // for a resume only
+	newcomer // likewise
 	fewShards
 	behind
 	good
@@ -62,6 +63,8 @@ func (g *gateway) standingFor(l *lane, resume bool) standing {
 		return fewNodes
 	case fitness == hop.Unfit || fitness == hop.Stalled:
 		return unfit
+	case resume && l.has(hop.Newcomer):
+		return newcomer
 	case l.has(hop.FewShards):
 		return fewShards
 	case fitness == hop.Behind:

@@ -58,7 +58,12 @@ func TestGatewaysThatMayLackANodeAreUsedLast(t *testing.T) {
 		near, far        hop.Reach
 		question, resume *gateway
 	}{
-		"it has lost the nodes, with the log":    {hop.Behind, hop.FewNodes, 0, far, far},
+		"the near one has just started":          {hop.Fit, hop.Newcomer, 0, near, far},
+		"the same while the log is down":         {hop.Behind, hop.Newcomer, 0, near, far},
+		"both have":                              {hop.Fit, hop.Newcomer, hop.Newcomer, near, near},
+		"it has lost the nodes, with the log":    {hop.Behind, hop.FewNodes | hop.Newcomer, hop.Newcomer, far, far},
+		"both do, and it has just started":       {hop.Behind, hop.FewShards | hop.Newcomer, hop.FewShards, near, far},
+		"it lacks a shard, and the other is new": {hop.Behind, hop.FewShards, hop.Newcomer, far, near},
 		"neither has the ledger":                 {hop.Unfit, 0, 0, nil, near},
 		"nor has it the nodes":                   {hop.Unfit, hop.FewNodes, 0, nil, far},
 		"the ledger is slow, and it lacks nodes": {hop.Stalled, hop.FewNodes, 0, near, far},

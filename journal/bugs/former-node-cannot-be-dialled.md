@@ -7,7 +7,9 @@
 **Cause.** A node that left its seat closed its port, and lived only on the links that it had. A gateway closes a silent link after 2 s. It could then dial only the next node, which said `not-held`, and the former one exited since it had no link.
 
 **Fix.** Any gateway can [dial a former node](../../docs/protocol/links.md#reaching-a-former-node) until that holds nothing. The node listens on loopback, and whichever node has the seat's address passes connections on to it.
-While no next node listens, the platform lends the former one the address. The node stays for its readers with no link too. The flag by which a new gateway kept resumes away is deleted.
+While no next node listens, the platform lends the former one the address. The node stays for its readers with no link too.
+
+The flag by which a new gateway keeps resumes away was deleted at first. An independent test, by a model, then lost sleepers' answers in the rollout from `dd575e06`, whose nodes cannot be dialled (`upgrade-rollout-loses-sleepers`). So the flag is back.
 
 | Other way | Why not |
 |---|---|
@@ -17,7 +19,7 @@ While no next node listens, the platform lends the former one the address. The n
 | More patience on a former node's links | It helps neither a reset nor a new gateway |
 
 **Tests.** `world.TestAnAnswerOutlivesEachShortFaultAtEachStepOfARollout`, `gateway.TestFormerNodesAreDialledAgainUntilTheyHoldNothing` and `TestANodeTunnelsOnlyGatewaysAndOnlyToItsSeatsFormerNodes`.
-`TestAStoppingNodeWaitsForTheReadersOfItsLastAnswer` had demanded the early exit, and now demands the wait. The tests of the deleted flag went with it.
+`TestAStoppingNodeWaitsForTheReadersOfItsLastAnswer` had demanded the early exit, and now demands the wait.
 
 **Costs.** Two ALPN names, a frame, and five fields between platform and node. A platform that stops within 10 s of an answer now waits those out even if no gateway is left, so `blindlot up` may take its whole 3 s to stop.
 It takes this release on the gateway, the platform and both nodes, so the rollout that brings it is not covered yet. A tunnel needs the node at the address to run.

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/nodestate"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // censusLife is how long a census is kept while nothing is known to have changed.
@@ -76,16 +77,22 @@ func (s *seats) inReach() error {
 }
 
 // reach returns what relays are told of the gateway's links. It must be called often.
-func (s *seats) reach() hop.Reach {
+func (s *seats) reach() (reach hop.Reach) {
+	if s.inReach() != nil {
+		reach = hop.FewNodes
+	}
+	if reach != 0 || !s.settled.Load() {
+		s.absent.Store(new(time.Now()))
+	}
 	// The watcher knows before any phone is told that its seat is down, so its next try meets another gateway.
 	if watcher := s.watcher.Load(); watcher != nil && watcher.CutOff() {
 		s.cutOffAt.Store(new(time.Now()))
-		return hop.FewNodes
+		reach = hop.FewNodes
 	}
-	if s.inReach() != nil {
-		return hop.FewNodes
+	if time.Since(*s.absent.Load()) < timing.LateReaderWait {
+		reach |= hop.Newcomer
 	}
-	return 0
+	return reach
 }
 
 // doubtsItself reports whether most nodes have just been overdue together. The trouble may then be the gateway's own queue

@@ -47,6 +47,8 @@ type seats struct {
 	counted   censusCache
 	pools     pools
 	cutOffAt  atomic.Pointer[time.Time] // when most nodes were last overdue together, or nil
+	// absent is when the gateway was last found to be starting, or out of reach of the nodes.
+	absent atomic.Pointer[time.Time]
 
 	// Only follow uses these.
 	region   region
@@ -57,6 +59,7 @@ type seats struct {
 func newSeats(id *mtls.Identity, log *mirror.Mirror, datagrams *datagrams, env serve.Env) *seats {
 	s := &seats{id: id, datagrams: datagrams, expected: map[attest.Seat]time.Time{}, log: log, logger: env.Log, dials: make(chan struct{}, maxDials), moved: make(chan struct{}, 1)}
 	s.table.Store(&map[attest.Seat]*seat{})
+	s.absent.Store(new(time.Now()))
 	env.Gauge("blindlot_gateway_seats_connected", "Seats whose node this gateway can reach.", func() (n float64) {
 		for _, seat := range *s.table.Load() {
 			if seat.serving() != nil {

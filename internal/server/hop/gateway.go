@@ -46,7 +46,9 @@ type Reach byte
 const (
 	// FewNodes is a gateway that hears from under half of the nodes. It is also Behind, which is all that an older relay reads.
 	FewNodes Reach = 1 << iota
-	_              // Gateways of earlier releases set this flag, and no relay reads it.
+	// Newcomer is one that has so lately started, or had FewNodes, that a node may have vacated its seat meanwhile and still
+	// hold answers. It may not have dialled that node yet, and cannot dial one of a release that has no port of its own.
+	Newcomer
 	// FewShards is one that cannot spend the tokens of some shard or open epoch. It is also Behind.
 	FewShards
 )

@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // expectReach lets some time pass, and checks what the gateway has last told its relay.
@@ -38,12 +39,15 @@ func TestAGatewayMustReachHalfOfTheListedSeats(t *testing.T) {
 	})
 }
 
-func TestAGatewayTellsItsRelaysWhileItLacksTheNodes(t *testing.T) {
+func TestAGatewayIsANewcomerWhileANodeThatItNeverMetMayHoldAnswers(t *testing.T) {
 	simulateUntapped(t, func(w *bed) {
-		w.expectReach(0, 0)
+		w.expectReach(0, hop.Newcomer)
+		w.expectReach(timing.LateReaderWait-2*time.Second, hop.Newcomer) // The story began within a second of the start.
+		w.expectReach(2*time.Second, 0)
 		w.setSilent(0, true)
-		w.expectReach(time.Minute, hop.FewNodes)
+		w.expectReach(time.Minute, hop.FewNodes|hop.Newcomer)
 		w.setSilent(0, false)
-		w.expectReach(time.Second, 0)
+		w.expectReach(timing.LateReaderWait-time.Second, hop.Newcomer)
+		w.expectReach(time.Second+100*time.Millisecond, 0)
 	})
 }
