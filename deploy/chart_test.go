@@ -57,11 +57,11 @@ func TestChart(t *testing.T) {
 			s.Error("restart.sh restarted a pod that was up to date")
 		}
 	})
-	s.whileAsking("undo an upgrade that broke a group's second pod", func() {
+	s.whileAsking("undo an upgrade that broke a group's later pods", func() {
 		s.as("relays", `helm upgrade blindlot deploy/helm/blindlot -n "$NS" --reuse-values --set image=registry.test/blindlot-relay:bad
-			deploy/helm/restart.sh "$NS" relay-1 relay-2
-			kubectl -n "$NS" annotate pod relay-2-0 `+failProbes+`=yes
-			kubectl -n "$NS" wait --for=condition=Ready=false pod relay-2-0
+			deploy/helm/restart.sh "$NS"
+			kubectl -n "$NS" annotate pod relay-2-0 relay-3-0 `+failProbes+`=yes
+			kubectl -n "$NS" wait --for=condition=Ready=false pod relay-2-0 relay-3-0
 			helm rollback blindlot -n "$NS"
 			timeout 120 deploy/helm/restart.sh "$NS"`)
 		s.checkPods("next")

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Restarts the named machines, or else all whose pods are out of date, one at a time and within their disruption budgets.
+# Those that are not ready all go first.
 # It stops at the first that is not ready in 20 minutes, and may be run again.
 set -euo pipefail
 [ $# -ge 1 ] || { echo "usage: restart.sh NAMESPACE [MACHINE...]" >&2; exit 2; }
@@ -36,11 +37,12 @@ for machine in $machines; do
 	elif [ "${old#* }" = True ]; then
 		others+=" $machine:${old% *}"
 	else
-		broken+=" $machine:${old% *}"
+		# It serves nothing, and uses up its group's budget. Its successor may need the other broken ones gone to become ready.
+		kubectl -n "$namespace" delete pod "$machine-0" --ignore-not-found
+		broken+=" $machine:"
 	fi
 done
 
-# A pod that is not ready uses up its group's budget, so no other could go before it.
 for item in $broken $others; do
 	SECONDS=0 said='' machine=${item%:*} old=${item#*:}
 	pod=$machine-0

@@ -6,6 +6,6 @@
 
 **Cause.** The script went by name. The disruption budget protected `relay-1` until `relay-2` was mended, and `relay-2` came later.
 
-**Fix.** The script first looks at every pod, and takes those that must go and are not ready before all others. That holds for named machines too.
+**Fix.** The script first looks at every pod, and deletes all those that must go and are not ready. A first fix evicted them one at a time. An independent test then broke two replicas of a shard: the budget refused both evictions, and neither successor could have become ready alone.
 
-**Tests.** The step "undo an upgrade that broke a group's second pod" of the chart's test, which runs the real servers under a real control plane.
+**Tests.** The step "undo an upgrade that broke a group's later pods" of the chart's test, which runs the real servers under a real control plane.
