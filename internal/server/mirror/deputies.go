@@ -81,10 +81,15 @@ func (m *Mirror) confirm(sent time.Time, reply http.Header) {
 	if last := m.logTag.Swap(&tag); last == nil || *last != tag {
 		m.logMoved.advance(sent)
 	}
-	// A log that gets nothing cosigned is as good as down, and deputies may still reach the witnesses.
-	if stood, _ := m.logMoved.age(); stood < downAfter {
+	if !m.logStands() {
 		m.heard.advance(sent)
 	}
+}
+
+// logStands reports whether the log gets nothing cosigned. It is then as good as down, and deputies may still reach the witnesses.
+func (m *Mirror) logStands() bool {
+	stood, _ := m.logMoved.age()
+	return stood >= downAfter
 }
 
 // HeardByDeputy returns the witnesses' time when some other deputy last heard the log, or the zero time.

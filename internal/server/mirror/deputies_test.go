@@ -1,6 +1,8 @@
 package mirror_test
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -25,8 +27,29 @@ func TestASparingMirrorThatStartsWithAnExpiredViewSoonAsksADeputy(t *testing.T) 
 	w.reads.Store(0)
 
 	var triesBefore atomic.Int64
+	m := w.startSparing(t, time.Hour, func() { triesBefore.CompareAndSwap(0, w.reads.Load()) })
+	w.await(m)
+	// Waiting out an election would take a dozen tries.
+	if tries := triesBefore.Load(); tries > 9 {
+		t.Errorf("it tried the dead replicas %d times first", tries)
+	}
+}
+
+func TestASparingMirrorAsksADeputyWhileTheLogsCheckpointStands(t *testing.T) {
+	w, cut := newWorld(t, 10), time.Now()
+	standing := w.Log.Handler(func() time.Time { return cut })
+	w.serve(standing, standing, standing)
+	asked, tell := context.WithTimeout(t.Context(), 3*time.Minute)
+	w.startSparing(t, 0, tell)
+	if <-asked.Done(); !errors.Is(asked.Err(), context.Canceled) {
+		t.Error("it asked no deputy")
+	}
+}
+
+// startSparing starts a platform's mirror, whose clock is ahead, and a deputy that calls asked at each request.
+func (w *world) startSparing(t *testing.T, ahead time.Duration, asked func()) *mirror.Mirror {
 	deputy := httptest.NewUnstartedServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-		triesBefore.CompareAndSwap(0, w.reads.Load())
+		asked()
 		w.honest().ServeHTTP(rw, r)
 	}))
 	deputy.TLS, deputy.EnableHTTP2 = w.party.Identity(mtls.Issuer, "issuer").ServerConfig(), true
@@ -35,7 +58,7 @@ func TestASparingMirrorThatStartsWithAnExpiredViewSoonAsksADeputy(t *testing.T) 
 	w.cfg.Deputies = []serve.Endpoint{{Name: "issuer", Addr: deputy.Listener.Addr().String()}}
 
 	env := serve.NewEnv("platform")
-	env.Log, env.Now = slog.New(slog.DiscardHandler), func() time.Time { return time.Now().Add(time.Hour) }
+	env.Log, env.Now = slog.New(slog.DiscardHandler), func() time.Time { return time.Now().Add(ahead) }
 	m, err := mirror.NewSparing(w.cfg, w.id, w.id.HTTPClient(mtls.Log), config.Path(w.dir), env)
 	if err != nil {
 		t.Fatal(err)
@@ -43,9 +66,5 @@ func TestASparingMirrorThatStartsWithAnExpiredViewSoonAsksADeputy(t *testing.T) 
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { m.Run(t.Context()) })
-	w.await(m)
-	// Waiting out an election would take a dozen tries.
-	if tries := triesBefore.Load(); tries > 9 {
-		t.Errorf("it tried the dead replicas %d times first", tries)
-	}
+	return m
 }

@@ -94,7 +94,7 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 			}
 			return live
 		}
-		live := ask(logs.replicas[i%len(logs.replicas)])
+		live := ask(logs.replicas[i%len(logs.replicas)]) && !m.logStands()
 		if live {
 			failures = 0
 		} else if i, failures = i+1, failures+1; failures >= len(logs.replicas) && m.needsDeputy() && len(logs.deputies) > 0 {
