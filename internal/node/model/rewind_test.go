@@ -42,6 +42,17 @@ func TestNoRepeatEndsALlamaWithARecurrentState(t *testing.T) {
 	}
 }
 
+func TestARepeatedPhotoEndsNoLlamaWithARecurrentState(t *testing.T) {
+	_, projector := tinymodel.Write(t)
+	e := llama(t, "--model", tinymodel.WriteHybrid(t), "--mmproj", projector)
+	for range 3 {
+		q := &node.Question{Method: "POST", Path: chat.Path, Body: []byte(withPhoto([]byte(aPhoto()), `"max_tokens":1`)), Chat: secretOf(1)}
+		if err := e.Answer(t.Context(), q, new(recorded)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAModelThatRewindsReusesARepeatedTurn(t *testing.T) {
 	plain, _ := tinymodel.Write(t)
 	for _, model := range []string{plain, tinymodel.WriteWindowed(t)} {
