@@ -79,4 +79,4 @@ The phone grew by 600 lines.
 
 `provision machines` refused a topology that put another region first, but only if the fleet answered. `provision all` never asks the fleet, so it took such a topology, and the first region's questions would fail two rotations later.
 Both now fall back on the config that the folder last gave a log replica. The first trust root would not do: a fleet that gained its regions later names none there.
-A folder that holds no such config, while the fleet is down, still cannot tell.
+A folder that holds no such config, while the fleet is down, [goes by that root's relays](bugs/lost-config-lets-regions-swap.md).

@@ -126,6 +126,9 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
+	if err := cert.NeedWholeChain(env, cfg.TLS, log.TLSRoots); err != nil {
+		return err
+	}
 	r := &relay{outcomes: outcome.Register(env.Metrics, "relay")}
 	r.forwarded = r.outcomes.Of("forwarded")
 	r.abandoned = r.outcomes.Of("abandoned")

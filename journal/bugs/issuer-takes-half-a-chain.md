@@ -8,6 +8,7 @@
 
 **Fix.** Issuers use the same code, and raise the same alert.
 
-**What is left.** A relay or an issuer that starts with half a chain cannot tell it from a private authority's, and says ready.
+**At the start.** A relay or an issuer that started with half a chain still said ready. It is now unready unless its chain ends in a root, or leads to an authority of the trust root, the machine or the fleet.
+The cost is that a private authority which only phones know must have its root in the chain.
 
-**Test.** `serve.TestARenewalThatPhonesWouldRefuseIsHeldBack` covers the check. Only the script shows that issuers use it.
+**Test.** `serve.TestARenewalThatPhonesWouldRefuseIsHeldBack` and `e2e.TestAServerThatStartsWithHalfAChainIsNotReady`.

@@ -56,17 +56,19 @@ func (j *job) regionZones(m topology.Machine) []string {
 	return j.topology.In(m.Region).Zones()
 }
 
-// A firstRegion is known by its name. Until the fleet names any region, it is the one with the ledger shards in which tokens are spent.
+// A firstRegion is known by its name. Until the fleet names any region, it is the one with the ledger shards in which tokens are spent, or with the first relays.
 type firstRegion struct {
 	name   string
 	shards []uint16
+	relays []string
 }
 
-func (r firstRegion) is(name string, shards []uint16) bool {
+func (r firstRegion) is(name string, shards []uint16, relays []string) bool {
 	if r.name != "" {
 		return name == r.name
 	}
-	return slices.ContainsFunc(r.shards, func(shard uint16) bool { return slices.Contains(shards, shard) })
+	return slices.ContainsFunc(r.shards, func(shard uint16) bool { return slices.Contains(shards, shard) }) ||
+		slices.ContainsFunc(r.relays, func(relay string) bool { return slices.Contains(relays, relay) })
 }
 
 func (f InForce) firstRegion() firstRegion {
@@ -79,7 +81,7 @@ func (f InForce) firstRegion() firstRegion {
 	return first
 }
 
-// provisionedFirstRegion reads the config that a log replica was last given. It is zero, and is no region, in a folder that has none.
+// provisionedFirstRegion reads the config that a log replica was last given, or else the first trust root. It is zero, and is no region, in a new folder.
 func (j *job) provisionedFirstRegion() firstRegion {
 	for _, m := range j.topology.With(mtls.Log) {
 		var last controller.Config
@@ -91,14 +93,18 @@ func (j *job) provisionedFirstRegion() firstRegion {
 		}
 		return firstRegion{shards: last.Controller.Shards}
 	}
-	return firstRegion{}
+	var shipped trustroot.Root
+	if json.Unmarshal(j.existing(publicFile(App, trustRootFile)), &shipped) != nil {
+		return firstRegion{}
+	}
+	return firstRegion{name: shipped.Regions()[0].Name, relays: shipped.Relays}
 }
 
 // checkFirstRegion refuses a topology that lists the fleet's first region after another. The controller would
 // give that region's tokens to the other's ledger shards, and its questions would fail two rotations of the token key later.
 func (j *job) checkFirstRegion(first firstRegion) {
 	for i, name := range j.topology.Regions() {
-		if i > 0 && first.is(name, j.topology.In(name).Shards()) {
+		if i > 0 && first.is(name, j.topology.In(name).Shards(), j.urls(name, mtls.Relay)) {
 			j.check(fmt.Errorf(`nothing was changed, since region %q must stay the first: list its first pool first under "pools"`, name))
 		}
 	}

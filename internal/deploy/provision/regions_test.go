@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,6 +87,10 @@ func TestTheFolderAloneKeepsTheFirstRegionFirst(t *testing.T) {
 		must(t, All(f, top, Options{}))
 		must(t, Machines(f, top, Operator, down))
 	}
+	for _, m := range top.With(mtls.Log) {
+		must(t, os.Remove(f.Config(m.Name)))
+	}
+	refuses(t, f, refusal, func() error { return All(f, &reordered, Options{}) })
 }
 
 // A topology with no regions proposes all of its servers for the first, and the draft keeps the regions in force.

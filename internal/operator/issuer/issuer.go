@@ -89,6 +89,9 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	}
 	id, log, spends := b.ID, b.Log, b.Ledger
 	defer spends.Close()
+	if err := cert.NeedWholeChain(env, c.TLS, log.TLSRoots); err != nil {
+		return err
+	}
 	deputy := fleetlog.NewDeputy(c.Deputy, log, c.DataDir, env)
 	ring, err := keys.OpenRing(keys.Token, keys.RingConfig{DataDir: c.DataDir, Seed: c.Seed, Peers: c.Mirror.Deputies, ID: id, Manifests: keys.Mirrored(log), Log: env.Log})
 	if err != nil {

@@ -45,3 +45,11 @@ func (m *Mirror) Confirmed() error {
 	}
 	return nil
 }
+
+// TLSRoots returns the authorities that the latest trust root names for relays and issuers, in PEM.
+func (m *Mirror) TLSRoots() string {
+	if s := m.Latest(); s != nil {
+		return s.Root().TLSRoots
+	}
+	return m.root.TLSRoots
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -65,7 +66,7 @@ func (c *PublicCert) Follow(ctx context.Context) {
 func (c *PublicCert) renew() {
 	present, next := c.inUse.Load(), c.load()
 	if !slices.EqualFunc(present.Certificate, next.Certificate, bytes.Equal) {
-		if err := c.verify(next); err != nil && c.verify(present) == nil {
+		if err := verifyChain(next, c.roots); err != nil && verifyChain(present, c.roots) == nil {
 			if !c.heldBack.Swap(true) {
 				c.log.Warn(`the renewed certificate is not trusted, so the old one stays in use: "public.cert" must hold the whole chain`, "error", err)
 			}
@@ -76,12 +77,45 @@ func (c *PublicCert) renew() {
 	c.heldBack.Store(false)
 }
 
-func (c *PublicCert) verify(cert *tls.Certificate) error {
+// NeedWholeChain makes the server unready while its chain leads to no authority. phones returns the authorities
+// that the trust root names, in PEM, and own has those with which provisioning certifies servers.
+func (c *PublicCert) NeedWholeChain(env Env, own mtls.Files, phones func() string) error {
+	material, err := own.Read()
+	var provisioned []byte
+	for _, authority := range material.Authorities {
+		provisioned = append(append(provisioned, '\n'), authority.Cert...)
+	}
+	var whole atomic.Pointer[tls.Certificate]
+	env.Needs("certificate", func() error {
+		cert := c.inUse.Load()
+		if whole.Load() != cert && !c.isWhole(cert, phones()+string(provisioned)) {
+			return errors.New(`"public.cert" leads to no authority that phones or this machine trust: it must hold the whole chain, and a private authority's root too`)
+		}
+		whole.Store(cert)
+		return nil
+	})
+	return err
+}
+
+// isWhole reports whether a chain ends in a root of its own, or leads to one of the machine's authorities or of those given in PEM.
+func (c *PublicCert) isWhole(cert *tls.Certificate, authorities string) bool {
+	named := x509.NewCertPool()
+	named.AppendCertsFromPEM([]byte(authorities))
+	if last, err := x509.ParseCertificate(cert.Certificate[len(cert.Certificate)-1]); err == nil && bytes.Equal(last.RawIssuer, last.RawSubject) {
+		named.AddCert(last)
+	}
+	return slices.ContainsFunc([]*x509.CertPool{named, c.roots}, func(roots *x509.CertPool) bool {
+		_, unknown := errors.AsType[x509.UnknownAuthorityError](verifyChain(cert, roots))
+		return !unknown
+	})
+}
+
+func verifyChain(cert *tls.Certificate, roots *x509.CertPool) error {
 	chain, err := x509.ParseCertificates(bytes.Join(cert.Certificate, nil))
 	if err != nil {
 		return err
 	}
-	options := x509.VerifyOptions{Roots: c.roots, Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}

@@ -32,6 +32,11 @@ func TestARenewalThatPhonesWouldRefuseIsHeldBack(t *testing.T) {
 	c := &PublicCert{load: func() *tls.Certificate { return onDisk }, roots: x509.NewCertPool(), log: slog.New(slog.DiscardHandler)}
 	c.roots.AddCert(root)
 	config := c.Config()
+	for i, chain := range [][][]byte{{first}, {first, middle.Raw}, onDisk.Certificate} {
+		if whole := c.isWhole(&tls.Certificate{Certificate: chain}, ""); whole != (i > 0) {
+			t.Errorf("chain %d is whole: %v", i, whole)
+		}
+	}
 	for _, step := range []struct {
 		name  string
 		chain [][]byte
