@@ -10,7 +10,7 @@
 
 - Only requests to issuers count as misses. A failed sign-in raises no alarm unless the question has been sealed.
 - No move is paid into a region that is lost, that the call has left, or that has not answered a probe. The simulation found a chat that waited ten minutes, and then paid to move into a silent one.
-- A pinned draw is dropped if its seat is off shift by the phone's clock and by the witnesses'. Either alone would let whoever sets that clock drop a draw that they have seen.
+- A held draw is dropped if its seat is off shift by the phone's clock and by the witnesses'. Either alone would let whoever sets that clock drop a draw that they have seen.
 - A question asks a gateway before it pays to leave a barred seat for another of a pool at its floor, which may list dead seats, or with its last redraw.
 
 The simulation then showed that an old preparation could stand in for that request, with the bundle that the question already had. It no longer does.

@@ -141,9 +141,9 @@ func (e eachLot) Follow(p draw.Pick) (draw.Pick, bool) {
 	return e.follow(p)
 }
 
-// offShift reports whether a draw is pinned at a seat that the app team's schedule has out of service at a time.
+// offShift reports whether a draw is held at a seat that the app team's schedule has out of service at a time.
 func (d *Device) offShift(s *Snapshot, h *draw.Held, at time.Time) bool {
-	if h == nil || !h.Pinned {
+	if h == nil {
 		return false
 	}
 	last, seat := s.drawable, attest.Seat(h.Seat)

@@ -161,11 +161,14 @@ func (c *Call) reroute(s *Snapshot) {
 			to = own // A seat that has left every roster may still hold the answer, in the region that the call has.
 		}
 	}
+	if seated && to.Home != r.region.Home && !r.doubt.since.IsZero() {
+		r.left = putLast(r.left, r.region.Name) // It was failing the question, which must not pay to return.
+	}
 	viewsFrom := to
 	if c.isLost(to.Name) {
 		viewsFrom = choices[0]
 	}
-	if viewsFrom.Home != r.viewsFrom.Home && (!r.troubled.IsZero() || rs.isLost(r.viewsFrom.Name)) {
+	if viewsFrom.Home != r.viewsFrom.Home && (!r.troubled.IsZero() || rs.isLost(r.viewsFrom.Name) || c.machine.Misses() > 0) {
 		c.machine.TryAgain() // A probe or another call has found a better region.
 	}
 	if to.Home != r.region.Home || viewsFrom.Home != r.viewsFrom.Home && viewsFrom.Home == to.Home {

@@ -96,7 +96,7 @@ func (s *State) KeepHeld(p Pick, age time.Duration, now time.Time) {
 	}
 }
 
-// NeedingView returns the question as one that Claim gives no held draw. That is for a pinned draw whose seat is off shift
+// NeedingView returns the question as one that Claim gives no held draw. That is for a draw whose seat is off shift
 // by the phone's clock. The caller drops it before Begin if the witnesses' time agrees. No server chooses either.
 func (c Content) NeedingView() Content {
 	c.needsView = true
