@@ -16,7 +16,6 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -268,22 +267,22 @@ func TestAQuestionOnASlowLinkOutlastsItsRegionsRefusals(t *testing.T) {
 	})
 }
 
-// The controller takes 5 to 15 s to close a pool whose nodes have died. A question pays to move among its seats meanwhile.
-func TestKnownIssueAQuestionSpendsItsRedrawsInADeadPoolBeforeThatCloses(t *testing.T) {
+// The controller takes 5 to 15 s to close a pool whose nodes have died. Gateways blame none of its seats meanwhile,
+// as world.TestASmallDeadPoolCostsNoRedraw shows.
+func TestAQuestionPaysOnceToLeaveADeadPoolBeforeThatCloses(t *testing.T) {
 	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answerIn("eu", "before")
 		p.rewire(func() {
 			f.Gateway = func(r fabrictest.Request) error {
 				if int(r.Seat) < euAndUS[0].Seats {
-					return problem.SeatUnavailable
+					return problem.Unavailable
 				}
 				return nil
 			}
 		})
 		time.AfterFunc(15*time.Second, func() { f.SetSeats(manifest.Out, seatsFrom(0, 10)...) })
-		_, err := p.ask("during")
-		status, _ := p.Status()
+		p.answerIn("us", "during")
 		p.answerIn("us", "a new chat")
-		known.Issue(t, errors.Is(err, blindlot.Unavailable) && status.Redraws == 0, "the question left %d redraws, and ended with %v", status.Redraws, err)
+		p.wantRedraws(1)
 	})
 }
