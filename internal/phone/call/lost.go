@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -46,7 +47,18 @@ func (c *Call) misses() int { return c.machine.Misses() + c.route.doubt.atIssuer
 // isLost reports whether the device has lost a region, or the call has left it. A region's relays may answer probes while it serves nobody.
 func (c *Call) isLost(region string) bool {
 	rs, r := &c.device.regions, &c.route
-	return rs.isLost(region) || slices.Contains(r.left, region) || slices.Contains(r.passedOver, region) && rs.heard[region].Before(c.began)
+	return c.device.isLost(region, c.question.Model) || slices.Contains(r.left, region) || slices.Contains(r.passedOver, region) && rs.heard[region].Before(c.began)
+}
+
+// isLost reports whether the device has lost a region for a model.
+func (d *Device) isLost(region, model string) bool {
+	return slices.ContainsFunc(d.regions.lost, func(l device.Loss) bool { return l.Region == region || l.Region == d.lossFor(region, model) })
+}
+
+// lossFor names a region's loss for the requests that share a model's first choice.
+func (d *Device) lossFor(region, model string) string {
+	pool, _ := d.firstChoice(d.latest.memory.Pools(), model)
+	return fmt.Sprint(region, "/", pool)
 }
 
 // mayEnter reports whether a question may pay to move into a pool, or must first wait for a probe's reply. Any other region
@@ -104,8 +116,11 @@ func (c *Call) loseRegion(now Time) {
 	r.doubt = doubt{misses: c.machine.Misses()}
 	c.enqueue(&Update{call: c, change: func(_ Time, st *device.State, _ *Snapshot) *Snapshot {
 		for _, name := range lost {
-			c.device.Regain(st, name)
-			st.Lost, r.left = append(st.Lost, device.Loss{Region: name, Tried: now.Wall}), putLast(r.left, name)
+			if r.left = putLast(r.left, name); !c.device.sharingIn(name).viewed.Before(c.began) {
+				name = c.device.lossFor(name, c.question.Model) // Its relays work, and so may its other pools.
+			}
+			st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Region == name })
+			st.Lost = append(st.Lost, device.Loss{Region: name, Tried: now.Wall})
 		}
 		return nil
 	}, then: func(_ Time, err error) {
@@ -220,12 +235,12 @@ func (d *Device) Probed(now Time, p Probe, o *Offer) (regained bool) {
 	if last := d.regions.shown; last == nil || last.Checkpoint().Size <= shown.Drawable().Checkpoint().Size {
 		d.regions.shown = shown.Drawable()
 	}
-	return p.regains && d.regions.isLost(p.Region)
+	return p.regains && slices.ContainsFunc(d.regions.lost, func(l device.Loss) bool { return l.Of(p.Region) })
 }
 
 // Regain lets new chats be drawn in a region again.
 func (d *Device) Regain(st *device.State, region string) {
-	st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Region == region })
+	st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Of(region) })
 	d.regions.lost = slices.Clone(st.Lost) // A call that waits for a silent region makes no Update.
 }
 
@@ -235,7 +250,7 @@ func (c *Call) retryLost(now Time, st *device.State) {
 	st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return !within(recallAge, l.Tried, now) })
 	for _, r := range c.device.regions.allowed {
 		for i, l := range st.Lost {
-			if l.Region == r.Name && !within(retryLost, l.Tried, now) {
+			if l.Of(r.Name) && !within(retryLost, l.Tried, now) {
 				st.Lost[i].Tried = now.Wall
 				c.probe(now, r, true)
 			}

@@ -67,10 +67,6 @@ func (rs *regions) of(root *trustroot.Root, pools pool.List, place int) (_ Regio
 	return Region{}, false
 }
 
-func (rs *regions) isLost(name string) bool {
-	return slices.ContainsFunc(rs.lost, func(l device.Loss) bool { return l.Region == name })
-}
-
 // serving returns the places of the pools that may answer a request for a model, best first.
 func (rs *regions) serving(root *trustroot.Root, pools pool.List, model string) []int {
 	places := pools.Serving(model)
@@ -125,7 +121,7 @@ func (d *Device) Region(now Time, st *device.State, model string) Region {
 		}
 	}
 	d.regions.lost = slices.Clone(st.Lost)
-	return d.regions.choices(s, model, d.regions.isLost)[0]
+	return d.regions.choices(s, model, func(region string) bool { return d.isLost(region, model) })[0]
 }
 
 // A route is where a call's requests go.
@@ -168,7 +164,7 @@ func (c *Call) reroute(s *Snapshot) {
 	if c.isLost(to.Name) {
 		viewsFrom = choices[0]
 	}
-	if viewsFrom.Home != r.viewsFrom.Home && (!r.troubled.IsZero() || rs.isLost(r.viewsFrom.Name) || c.machine.Misses() > 0) {
+	if viewsFrom.Home != r.viewsFrom.Home && (!r.troubled.IsZero() || c.isLost(r.viewsFrom.Name) || c.machine.Misses() > 0) {
 		c.machine.TryAgain() // A probe or another call has found a better region.
 	}
 	if to.Home != r.region.Home || viewsFrom.Home != r.viewsFrom.Home && viewsFrom.Home == to.Home {

@@ -173,7 +173,7 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 	if s.Need == question.ViewOnly || s.Need == question.Opinion {
 		region = c.route.viewsFrom
 	}
-	x.sharing = c.device.sharingIn(region)
+	x.sharing = c.device.sharingIn(region.Name)
 	if snap.root.Hardware {
 		x.ReplySize = exchange.HardwareReplySize
 	}

@@ -27,13 +27,14 @@ type sharing struct {
 	refusals map[string]sharedRefusal
 	// general speaks for all its servers. It is the last that named a wait, once two servers have refused.
 	general sharedRefusal
+	viewed  time.Time // when one of them last gave a good view, by the steady clock
 }
 
-func (d *Device) sharingIn(r Region) *sharing {
-	if d.sharing[r.Name] == nil {
-		put(&d.sharing, r.Name, new(sharing))
+func (d *Device) sharingIn(region string) *sharing {
+	if d.sharing[region] == nil {
+		put(&d.sharing, region, new(sharing))
 	}
-	return d.sharing[r.Name]
+	return d.sharing[region]
 }
 
 type sharedRefusal struct {
@@ -57,7 +58,7 @@ type flight struct {
 
 // shareView lets another call's request or refusal stand for the exchange x, and reports whether it does.
 func (c *Call) shareView(now Time, r *request, x *Request) bool {
-	s, hedge := c.device.sharingIn(c.route.viewsFrom), len(c.requests.open) > 1
+	s, hedge := c.device.sharingIn(c.route.viewsFrom.Name), len(c.requests.open) > 1
 	switch own := s.refusals[x.Server]; {
 	case c.snapshot().doubted(now.Wall):
 		return false // Each server must give its own opinion.

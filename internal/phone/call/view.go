@@ -95,7 +95,7 @@ func (c *Call) Offered(r *Request, o Offer) {
 func (c *Call) viewed(now Time, r *Request, o Offer) {
 	c.saveLead()
 	c.enqueue(ReviewEvidence{c.device.latest.memory.Checkpoint().Tree})
-	c.requests.reached = true
+	c.requests.reached, r.sharing.viewed = true, now.Steady
 	if r.ViewPriority == refusal.Begun {
 		c.device.routes.noteOverload(now, now.Wall) // Relays may still be refusing new questions, which must not draw from this view.
 	}

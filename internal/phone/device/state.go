@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,9 +40,13 @@ type State struct {
 
 // A Loss is a region that has failed the device while another answered.
 type Loss struct {
+	// Region is its name. A slash and a draw.PoolID follow if it has failed only the requests with that first choice.
 	Region string
 	Tried  time.Time // when it last was, by the device's clock
 }
+
+// Of reports whether the loss is a region's, for any requests.
+func (l Loss) Of(region string) bool { return strings.HasPrefix(l.Region+"/", region+"/") }
 
 // Trust is how far a device has followed the log.
 type Trust struct {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -65,6 +66,33 @@ func TestOneRegionsRefusalsFailNoQuestionForAnother(t *testing.T) {
 			time.Sleep(40 * time.Millisecond)
 		}
 		p.answerFrom("vision", "during")
+	})
+}
+
+func TestOnePoolsFailuresSendNoOtherModelAbroad(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Log.Update(func(m *manifest.Manifest) {
+			table, _ := pool.TableOf(m.Approval)
+			vision := table.Pools[0]
+			vision.Name, vision.Models, vision.Roster = "vision", []string{"vision"}, manifest.FirstSeats(5)
+			table.Pools[0].Roster, table.Pools[1].Models = table.Pools[0].Roster.Without(vision.Roster), []string{"chat", "vision"}
+			table.Pools = slices.Insert(table.Pools, 1, vision)
+			f.ApprovePools(m, table)
+		})
+		f.Gateway = func(r fabrictest.Request) error {
+			if 5 <= r.Seat && r.Seat < 10 {
+				return problem.Unavailable
+			}
+			return nil
+		}
+		for n := range 2 {
+			p.answerIn("us", fmt.Sprint(n))
+			if a, err := p.Ask(blindlot.WithModel(t.Context(), "vision"), fmt.Append(nil, n)); err != nil || a.Pool != "vision" {
+				t.Errorf("the other model got %+v, %v", a, err)
+			}
+			p.restart()
+		}
+		p.wantRedraws(1)
 	})
 }
 
