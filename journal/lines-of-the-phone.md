@@ -24,3 +24,8 @@ We expected the servers' halves of the wire formats to be most of it. They were 
 | The Responses API only in the proxy | About 640 | Breaks Go programs that use OpenAI's SDK |
 
 Nothing that makes a `view.Verified` or a `view.Recipient` moved, and no private key gained an exported field.
+
+## The servers' ends of `ohttp` and `envelope`
+
+The fixes for stranded phones needed about 330 lines. Since outside programs use these two packages' names, the shared halves moved instead, to `ohttp/encap` and `envelope/layout`.
+The old packages keep the servers' ends, and aliases for the rest. That freed about 470 lines. It cost those aliases, and some fields and helpers that are now exported.

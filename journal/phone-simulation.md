@@ -1,0 +1,37 @@
+# A simulation of the phone among regions
+
+## The problem
+
+Regions, pools and shifts met older rules for giving up and for paying, and testers found a dozen ways to strand a phone. A case for each would have left its siblings.
+
+## The decision
+
+`internal/phone/simulation` plays the real client, through its public calls, on a simulated clock. Each seed has up to three regions, two models, shifts and 14 steps:
+faults of regions and seats, moved seats and models, restarts, failing sign-ins, lost signal, stopped chats, and sleeps at any moment. It checks that
+
+1. a chat is answered if a sound pool is in reach and it can pay, or after ten minutes if it cannot;
+2. no redraw leaves a sound seat, or enters a pool that the call has found dead;
+3. the bounds on draws and moves hold, and no other region is contacted;
+4. `offline` and `steering-suspected` are said only with cause.
+
+Its servers are stand-ins, so a story takes 20 ms of CPU, where a short one with the real servers takes over 100. The victim tests keep the real ones.
+The first rule allows one more redraw for each region that gives views and cannot answer. It owes nothing while another dead seat is listed, or the phone has no signal.
+Draws and jitter stay random, so a seed need not fail twice, and a failure prints its story. The stand-ins never report a shortage of nodes.
+
+## What it found
+
+On `dd575e06`, 724 of 2,000 stories broke a rule:
+
+| First rule broken | Stories |
+|---|---|
+| `Status` counts another region | 319 |
+| Steering is suspected for the user's stops | 166 |
+| A chat that could pay fails beside a sound pool | 64 |
+| `offline` while a server answers | 53 |
+| A chat is stranded after ten minutes | 38 |
+| A redraw leaves a sound seat, is spent on a draw that went off shift, or in a dead pool | 36, 25, 23 |
+
+It asks one question at a time and has honest relays, so shared refusals, early photos and stale views have tests in package `scenario`.
+
+It then found nine more faults, in the old code and in our first fixes, the rarest in one story of 40,000. Two were one race: a call gave up in its second region just as a probe regained its first.
+Two alarms were the checker's own. A model whose first choice changes draws afresh, and a phone cannot know that a pool is dead before it has asked there.
