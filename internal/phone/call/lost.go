@@ -38,8 +38,6 @@ type doubt struct {
 	asked              []string // the servers that it has probed, the longest ago first
 	// since is when the call first probed. due is when the region will count as lost, or zero while too little speaks against it.
 	since, due time.Time
-	// poolFull says that the last miss was a refusal for the call's own pool, which says nothing of the region's others.
-	poolFull bool
 }
 
 func (c *Call) misses() int { return c.machine.Misses() + c.route.doubt.atIssuers }
@@ -101,14 +99,9 @@ func (c *Call) judgeRegion(now Time) {
 	}
 }
 
-// loseRegion marks the call's own as lost, and so any other that has given it no view. For a full pool, only the call leaves.
+// loseRegion marks the call's own as lost, and so any other that has given it no view.
 func (c *Call) loseRegion(now Time) {
 	r := &c.route
-	if r.doubt.poolFull {
-		r.left, r.doubt = putLast(r.left, r.region.Name), doubt{misses: c.machine.Misses()}
-		c.machine.RegionLost()
-		return
-	}
 	lost := []string{r.region.Name}
 	if !c.device.regions.heardSince(r.doubt.since, r.viewsFrom) {
 		lost = append(lost, r.viewsFrom.Name)

@@ -114,7 +114,7 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 	if r.Need == question.Opinion && (result.refused || result.Fault == nil && !c.vouches(result.Content)) {
 		result.Fault = new(PathFault(errors.New("the gateway does not vouch for the view")))
 	}
-	if c.route.doubt.poolFull = false; r.Need == question.Room {
+	if r.Need == question.Room {
 		result.Fault = c.roomFault(now, result)
 	}
 	if result.Fault != nil {
@@ -143,7 +143,7 @@ func (c *Call) roomFault(now Time, result Result) *question.Fault {
 	case result.Fault != nil || result.Content[0] == 0:
 		return result.Fault
 	}
-	c.device.routes.short, c.route.doubt.poolFull = now.Wall, true
+	c.device.routes.short = now.Wall
 	return new(overloadFault(time.Duration(result.Content[0]) * time.Second))
 }
 
