@@ -85,7 +85,11 @@ The first three rows are what the protocol costs at that load, so the floor is a
 | A part is read faster if its seat is down | Delaying the reply leaves a ping or a bundle to be timed behind the upload. Forwarding on another goroutine still shares the processor | Open it all the same, and write as many zeros to another node. Released nodes ignore them |
 | A first output shows the distance to its seat | The 10 ms grid adds 5 ms to everyone | Time each link, and hold a near seat's output by the difference. The far seats, which set the p99, wait no longer |
 
-The first is tested by the bytes written, and was not timed again on real sockets. The second leaves out the farthest twentieth, or one slow node would delay the fleet, and seats over 10 ms away.
+The first is tested by the bytes written. It was later timed on loopback, with two runs of 800 parts of 1.9 MB, each for a live seat or an unknown one at random.
+The median upload took 4.15 and 4.52 ms for the live seat, and 4.40 and 4.85 for the other. So the zeros cost a little more than the real thing: of two parts, the one that went nowhere was slower 55 to 56% of the time.
+A relay gets four tries at each gateway. That remainder is open.
+
+The second leaves out the farthest twentieth, or one slow node would delay the fleet, and seats over 10 ms away.
 `gateway.TestKnownIssueAFirstOutputShowsASeatThatIsFarBeyondTheOthers` shows that.
 
 ## Uploads

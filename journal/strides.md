@@ -97,7 +97,8 @@ Shifts [hid neither a seat's first answers nor its open ones](bugs/late-chunks-g
 Shifts now only shorten the wait. The gateway no longer uses a piece's word for when the next is due to let it out early: a chunk that is too late for its stride waits for the next.
 
 **It costs 10 ms on each paced chunk,** by construction: on the test bed a near node's chunk takes 14 ms, and took 4. One that is over a step late takes 44 ms, and took 24. An answer whose first paced chunk was a step late waits 34 ms throughout.
-First outputs and ends wait no longer. The target of 10 ms for a chunk's p99, which was already missed, cannot be met this way. It was not measured on real machines.
+First outputs and ends wait no longer. The target of 10 ms for a chunk's p99, which was already missed, cannot be met this way.
+With real programs on four shared cores, `experiments/cpu/cuts.py peak:120:4:15` ran twice for each side, in turn. A chunk's p50 went from 4.5 ms to 14.4, and its p99 from 6.1 and 11.3 ms to 15.2 and 16.5.
 
 Two tests held the old delays, one of them the very step that a relay saw. They now hold the new ones as exactly.
 
