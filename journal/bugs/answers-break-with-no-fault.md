@@ -16,6 +16,6 @@ Relays had a part: they refuse a QUIC hello that has waited over 400 ms, even a 
 
 **Fix.** Once its answer has begun, a light phone waits no longer in real time than it meant to, or a second. The phones that a starved generator admits late can still meet their deadlines in mid-answer.
 
-**Test.** `light.TestAStarvedPhoneKeepsItsNodesTimeInMidAnswer`.
+**Test.** `light.TestAStarvedPhoneKeepsItsNodesTimeInMidAnswer`. Three further runs at 450 questions a second lost no answer. Deadlines cut 66, 14 and 417, all of light phones.
 
 **Not shown.** The first three runs kept no such trace, so that they had this cause is an inference. Late cancels in an upgrade were not traced.
