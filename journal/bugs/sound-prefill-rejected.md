@@ -6,6 +6,6 @@
 
 **Cause.** llama.cpp runs the app's start through the node's grammar, which fixes the order of required properties and bounds white space.
 
-**Fix.** The grammar is made to fit the start: its names come first, in its order, and its runs of white space are allowed. A start whose objects have the same names in two different orders is still refused.
+**Fix.** The grammar is made to fit the start: its names may come early, and its runs of white space are allowed. A first fix put those names first in every object, and an independent test showed that this forced an inner `max` ahead of `min`. A start whose objects have the same names in two different orders is still refused.
 
-**Tests.** `TestAStartThatTheAppWroteIsAdmittedInItsOwnOrderAndSpacing`, and `TestAnAnswerGoesOnFromItsGivenStart` on real llama.cpp.
+**Tests.** `TestAStartThatTheAppWroteIsAdmittedInItsOwnOrderAndSpacing`, `TestAStartTakesNoOrderFromAnotherObject`, and `TestAnAnswerGoesOnFromItsGivenStart` on real llama.cpp.

@@ -15,8 +15,10 @@ type callReader struct {
 	// step reads from the start of unread, and reports whether it has got to the next step.
 	step   func() bool
 	unread string
-	out    chat.Output
-	err    error
+	// given is how much of unread the app has written itself.
+	given int
+	out   chat.Output
+	err   error
 
 	stage callStage
 	calls int // that have been named
@@ -69,7 +71,8 @@ func (c *callReader) rewrite(event *chat.Completion) error {
 	case reason == "stop" && c.calls > 0:
 		choice.FinishReason = new("tool_calls")
 	case reason != "" && c.stage == inWords && c.unread != "": // which might have begun a call
-		out.Content = new(out.Text() + c.take(len(c.unread)))
+		c.say(len(c.unread))
+		out = c.out
 	}
 	said.Content, said.ToolCalls = out.Content, out.ToolCalls
 	choice.Delta, choice.Message = &said, nil
@@ -82,7 +85,7 @@ func (c *callReader) whole() bool {
 }
 
 func (c *callReader) take(length int) (text string) {
-	text, c.unread = c.unread[:length], c.unread[length:]
+	text, c.unread, c.given = c.unread[:length], c.unread[length:], max(c.given-length, 0)
 	return text
 }
 
@@ -123,7 +126,7 @@ func (c *callReader) words() bool {
 		length = len(c.unread) - overlap(c.unread, c.form.mark)
 	}
 	// White space before a call is the template's.
-	c.say(c.take(len(strings.TrimRight(c.unread[:length], " \n"))))
+	c.say(len(strings.TrimRight(c.unread[:length], " \n")))
 	return found && c.then(c.lead)
 }
 
@@ -139,13 +142,15 @@ func (c *callReader) lead() bool {
 		undecided = undecided || strings.HasPrefix(lead, rest)
 	}
 	if !undecided {
-		c.say(c.take(len(space) + len(c.form.mark)))
+		c.say(len(space) + len(c.form.mark))
 	}
 	return !undecided && c.then(c.words)
 }
 
-func (c *callReader) say(words string) {
-	if words != "" {
+// say passes on the start of unread as words.
+func (c *callReader) say(length int) {
+	given := min(c.given, length)
+	if words := c.take(length)[given:]; words != "" {
 		c.out.Content = new(c.out.Text() + words)
 	}
 }

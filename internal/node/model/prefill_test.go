@@ -25,6 +25,11 @@ func TestAnAnswerGoesOnFromItsGivenStart(t *testing.T) {
 			}
 		}
 	}
+	for _, start := range []string{"No <tool_call> is needed. Take ", "I write <tool_call>"} {
+		if got, err := reasons.meansAfter(t, begunWith(start), strictTool(dose), rest); err != nil || got.Text() != rest {
+			t.Errorf("%q went on with %q: %v", start, got.Text(), err)
+		}
+	}
 	got, err := reasons.meansAfter(t, begunWith("Sure.\n<tool_call>\n"+`{"name": "f", "arguments": {"dose":`), strictTool(dose), restOfCall)
 	if err != nil || argumentsOf(got) != `{"dose":5}` {
 		t.Errorf("a call that had begun came as %+v: %v", got, err)

@@ -139,7 +139,7 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 		var calls *callReader
 		if b := terms.binding; b != nil && b.form != nil {
 			calls = b.form.reader(b.tools)
-			calls.unread = terms.begun
+			calls.unread, calls.given = terms.begun, len(terms.begun)
 		}
 		end := &ending{terms: terms, contextTokens: e.server.contextTokens}
 		if terms.begun != "" {

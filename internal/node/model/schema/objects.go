@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -106,10 +105,7 @@ func (g *Grammar) properties(n *notation, members []*member) string {
 	var s state
 	optional, required := 0, 0
 	for _, m := range members {
-		if g.begun != nil {
-			turn := func(name string) uint { return uint(slices.Index(g.begun, name)) } // one that has not come is last
-			m.required = slices.SortedStableFunc(slices.Values(m.required), func(a, b string) int { return cmp.Compare(turn(a), turn(b)) })
-		}
+		g.admitOrder(m)
 		s.places = append(s.places, place{member: m})
 		optional, required = max(optional, len(m.names)-len(m.required)), max(required, len(m.required))
 	}
@@ -117,6 +113,20 @@ func (g *Grammar) properties(n *notation, members []*member) string {
 		s.remembers = g.memoryFor(required, optional)
 		return g.rest(n, s)
 	})
+}
+
+// admitOrder lets each required property come early that does so in the app's start. The name may be another object's, so no order is taken away.
+func (g *Grammar) admitOrder(m *member) {
+	var latest uint
+	for _, name := range m.required {
+		turn := uint(slices.Index(g.begun, name)) // one that has not come is last
+		if latest = max(latest, turn); turn < latest {
+			if m.movable == nil {
+				m.movable = map[string]bool{}
+			}
+			m.movable[name] = true
+		}
+	}
 }
 
 // rest matches the rest of an object, from a state on.

@@ -176,6 +176,15 @@ func TestAStartThatTheAppWroteIsAdmittedInItsOwnOrderAndSpacing(t *testing.T) {
 	}
 }
 
+func TestAStartTakesNoOrderFromAnotherObject(t *testing.T) {
+	g := NewGrammar()
+	g.Admit(`{"max":4,`)
+	m := machineOf(t, g.Root(g.Value(chat.Schema(`{"required":["max","dose"],"properties":{"max":{},"dose":{"required":["min","max"],"properties":{"min":{},"max":{}}}}}`))))
+	if !m.matches(`{"max":4,"dose":{"min":200,"max":800}}`) {
+		t.Error("the inner object may not have the schema's order")
+	}
+}
+
 func TestAMarkBindsAModelOnlyWithALead(t *testing.T) {
 	g := NewGrammar()
 	m := machineOf(t, g.Root(g.Through("<c>", Literal("<f=a>"), true, "<f=")))
