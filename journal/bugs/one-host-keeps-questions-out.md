@@ -7,7 +7,7 @@
 **Cause.** Requests that asked for no view were counted for no source. And a source's share was in proportion to what it offered, so offering more won more.
 
 **Fix.** Every request is counted, and a source that floods the relay has them judged as new work. While a few heavy sources make most of the requests, everybody else goes first.
-Beside one or eight hosts that offer ten times the capacity, 0.7 or more of phones' new questions pass at the first try, whatever the hosts claim.
+Beside one or eight hosts that offer ten times the capacity, two thirds or more of phones' new questions pass at the first try, whatever the hosts claim.
 
 **Tests.** `admit.TestNoHostKeepsNewQuestionsOut`, `TestAHostThatAsksForNoViewLeavesNewQuestionsTheirShare` and `front.TestASourceOverItsShareIsRefusedThoughItAsksForNoView`.
 

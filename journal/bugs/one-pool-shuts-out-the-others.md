@@ -12,5 +12,5 @@
 
 **Costs.** While any pool is short, every new question in its region takes one more round trip. Phones of earlier releases do not ask, so a full pool beside an idle one refuses them only at their seats.
 
-**Bugs of the first fix.** An independent test of it, by a model, had a full pool's refusals mark the whole region as lost. Now only that question leaves: `world.TestADeadPoolSendsOnlyItsOwnQuestionsToAnotherRegion`.
+**Bugs of the first fix.** An independent test of it, by a model, had a full pool's refusals mark the whole region as lost. Now it is lost for that model alone: `world.TestADeadPoolSendsOnlyItsOwnQuestionsToAnotherRegion`.
 And any phone that had met busy nodes was held before its next draw, so refusals in `overload.json` took 3.7 s at p99. As before, only a device with several questions in flight is.

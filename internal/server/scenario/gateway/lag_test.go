@@ -134,11 +134,24 @@ func TestAGatewayThatIsFarFromMostNodesRefusesNoQuestion(t *testing.T) {
 			t.Error("the gateway said that it is overloaded")
 		}
 
-		for seat := range attest.Seat(12) {
-			w.changeWay(seat, func(p *simnet.Path) { p.Delay += 110 * time.Millisecond })
+		lengthen := func(by time.Duration) {
+			for seat := range attest.Seat(12) {
+				w.changeWay(seat, func(p *simnet.Path) { p.Delay += by })
+			}
 		}
+		lengthen(110 * time.Millisecond)
 		if slices.ContainsFunc(w.askSteadily(4*time.Second), overloaded) {
 			t.Error("with every round trip 220 ms longer, the gateway said that it is overloaded")
+		}
+
+		lengthen(140 * time.Millisecond)
+		if !slices.ContainsFunc(w.askSteadily(4*time.Second), overloaded) {
+			t.Error("with round trips beyond the fixed bound, no question was refused")
+		}
+		lengthen(-250 * time.Millisecond)
+		w.askSteadily(3 * time.Second)
+		if slices.ContainsFunc(w.askSteadily(time.Second), overloaded) {
+			t.Error("with the first routes back, the gateway said that it is overloaded")
 		}
 
 		w.Net.LimitPackets(w.gateway.Name, 150)

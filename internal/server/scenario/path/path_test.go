@@ -183,15 +183,24 @@ func TestAGatewayLooksForAKeyThatItLacks(t *testing.T) {
 }
 
 func TestADeadSeatAndAStaleKeyCostNoToken(t *testing.T) {
-	simulate(t, "", func(t *testing.T, f *fabric) {
+	world.Simulate(t, world.Config{Gateways: 2, Seats: 2}, func(t *testing.T, w *world.World) {
+		f := fabricOf(w)
 		p := f.phone(t, "stock")
 		old, tok := p.recipient(), world.Mint()
 		<-f.node.Stop()
+		f.Eventually("the seat was reported dead", func() bool {
+			_, err := p.send(exchange.BundleRequest(0))
+			return errors.Is(err, problem.SeatUnavailable)
+		})
+		_, err := p.ask(old, tok, nil)
+		refused(t, err, problem.SeatUnavailable, true)
+
+		<-w.Node(1).Stop()
 		f.Eventually("the seat's pool was reported down", func() bool {
 			_, err := p.send(exchange.BundleRequest(0))
 			return errors.Is(err, problem.Unavailable) && strings.Contains(err.Error(), "pool is down")
 		})
-		_, err := p.ask(old, tok, nil)
+		_, err = p.ask(old, tok, nil)
 		refused(t, err, problem.SeatUnavailable, true)
 
 		f.node.Start()
