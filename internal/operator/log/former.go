@@ -1,10 +1,13 @@
 package log
 
 import (
+	"bytes"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"larchmere.example/blindlot/internal/base/durable/summed"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -16,8 +19,28 @@ const witnessesFile = "witnesses"
 // A contact is all that it takes to call a witness.
 type contact struct {
 	Witness
-	// Roots has the TLS authorities in PEM, or nothing for the system's.
+	// Roots has every TLS authority that it has been called under, in PEM, or nothing for the system's.
+	// The file of authorities may lose a witness's own before the config drops that witness.
 	Roots []byte `json:"roots,omitempty"`
+}
+
+// joinRoots returns roots with each earlier authority that it lacks. The system's stay alone.
+func joinRoots(roots, earlier []byte) []byte {
+	for block, rest := pem.Decode(earlier); block != nil && roots != nil; block, rest = pem.Decode(rest) {
+		if one := pem.EncodeToMemory(block); !bytes.Contains(roots, one) {
+			roots = slices.Concat(roots, []byte("\n"), one)
+		}
+	}
+	return roots
+}
+
+// formerWitness returns a client that trusts the contact's authorities. Those of the config trust only its present ones.
+func formerWitness(index int, c contact, env serve.Env) (*witness, error) {
+	client, err := witnessClient(c.Roots, env)
+	if err != nil {
+		return nil, err
+	}
+	return newWitness(index, c, client, env.Log)
 }
 
 func witnessesPath(cfg Config) string { return filepath.Join(string(cfg.DataDir), witnessesFile) }
@@ -30,12 +53,8 @@ func storedWitnesses(cfg Config, env serve.Env) (stored []*witness) {
 		err = json.Unmarshal(data, &contacts)
 	}
 	for i, c := range contacts {
-		client, badRoots := witnessClient(c.Roots, env)
-		if err = badRoots; err != nil {
-			break
-		}
-		w, badKey := newWitness(i, c, client, env.Log)
-		if err = badKey; err != nil {
+		var w *witness
+		if w, err = formerWitness(i, c, env); err != nil {
 			break
 		}
 		stored = append(stored, w)

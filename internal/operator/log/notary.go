@@ -83,12 +83,19 @@ func (n *notary) with(cfg Config, env serve.Env) (_ *notary, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("witnesses: %w", err)
 		}
+		if i := slices.IndexFunc(earlier, func(was *witness) bool { return was.key == w.key }); i >= 0 {
+			w.contact.Roots = joinRoots(roots, earlier[i].contact.Roots)
+		}
 		n.witnesses = append(n.witnesses, w)
 	}
 	for _, w := range earlier {
 		replaces := func(now *witness) bool { return now.key == w.key || now.url == w.url }
 		if index := len(n.all()); index < checkpoint.MaxSignatures && !slices.ContainsFunc(n.witnesses, replaces) {
-			n.former = append(n.former, w.again(index, w.log))
+			former, err := formerWitness(index, w.contact, env)
+			if err != nil {
+				return nil, err
+			}
+			n.former = append(n.former, former)
 		}
 	}
 	return n, nil

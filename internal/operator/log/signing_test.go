@@ -1,16 +1,21 @@
 package log
 
 import (
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/durable/summed"
+	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 )
@@ -169,6 +174,31 @@ func TestARemovedWitnessOutlastsRestartsUntilReadersDropIt(t *testing.T) {
 		return len(storedWitnesses(seven[i], c.running[i].env)) == 7
 	})
 	c.audit(0, 1, 2)
+}
+
+func TestARemovedWitnessKeepsAnAuthorityThatLeftBeforeItDid(t *testing.T) {
+	own, err := authority.New("its own")
+	ok(t, err)
+	others, err := authority.New("the others'")
+	ok(t, err)
+	old := startKeeper(t, "old", viewtest.Seed(), t.TempDir(), own, viewtest.NewFleet(1, time.Now()).Root.Log.Keys[0], time.Now)
+	n := new(notary)
+	for i, cfg := range []Config{
+		{Witnesses: []Witness{old}, WitnessRoots: tempFile(t, own.CertPEM)},
+		{Witnesses: []Witness{old}, WitnessRoots: tempFile(t, others.CertPEM)},
+		{WitnessRoots: tempFile(t, others.CertPEM)},
+	} {
+		n, err = n.with(cfg, serve.NewEnv("log"))
+		ok(t, err)
+		eventually(t, fmt.Sprint("the witness is trusted at all steps but 1, as at ", i), func() bool {
+			reply, err := n.all()[0].direct.Get(old.URL)
+			if err == nil {
+				reply.Body.Close()
+			}
+			_, distrusted := errors.AsType[x509.UnknownAuthorityError](err)
+			return i == 1 && distrusted || i != 1 && err == nil
+		})
+	}
 }
 
 func TestTheFirstFormatOfStoredWitnessesIsStillRead(t *testing.T) {
