@@ -44,7 +44,9 @@ func TestNoPhoneIsStrandedWhileASoundSeatCouldAnswer(t *testing.T) {
 					s.play()
 				})
 				if s.broken != "" {
-					defer t.Errorf("seed %d: %s\n%s", seed, s.broken, strings.Join(s.lines, "\n"))
+					// Printed at once, since a long run that times out loses its log.
+					fmt.Printf("seed %d: %s\n%s\n", seed, s.broken, strings.Join(s.lines, "\n"))
+					defer t.Fail()
 				}
 			}
 		})
