@@ -34,4 +34,7 @@ On `dd575e06`, 724 of 2,000 stories broke a rule:
 It asks one question at a time and has honest relays, so shared refusals, early photos and stale views have tests in package `scenario`.
 
 It then found nine more faults, in the old code and in our first fixes, the rarest in one story of 40,000. Two were one race: a call gave up in its second region just as a probe regained its first.
-Two alarms were the checker's own. A model whose first choice changes draws afresh, and a phone cannot know that a pool is dead before it has asked there.
+We narrowed the checker four times. A model whose first choice changes draws afresh. A phone cannot know that a pool is dead before it has asked there.
+A second move may draw the dead seat that the first left. And a call of 6 s whose probes a sleep has broken may still say `offline`.
+
+**It has not yet passed 100,000 seeds in one run.** 40,000 passed, before the last few fixes. A run of 100,000 shared its cores, and timed out with no result.

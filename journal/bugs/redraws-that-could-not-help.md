@@ -15,6 +15,9 @@
 
 The simulation then showed that an old preparation could stand in for that request, with the bundle that the question already had. It no longer does.
 
+An independent test, by a model, found two faults in this fix. A sign-in that never returned still raised the alarm, so the refiller now says whether it waits for one.
+And on a slow link no probe returned within its 3 s, so a chat could not leave a closed pool. A probe now has six round trips.
+
 **Cost.** One round trip before such a move, and before any into another region.
 
-**Test.** `simulation.TestNoPhoneIsStrandedWhileASoundSeatCouldAnswer`.
+**Test.** `simulation.TestNoPhoneIsStrandedWhileASoundSeatCouldAnswer`, `scenario.TestASilentSignInRaisesNoAlarm` and `scenario.TestAChatOnASlowLinkLeavesAClosedPoolForAnotherRegion`.

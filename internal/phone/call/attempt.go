@@ -29,8 +29,6 @@ type heldToken struct {
 	device.Token
 	state tokenState
 	home  pool.Tag // of that token, or of the one that is awaited
-	// noAccount says that there is none because the app's own sign-in has failed.
-	noAccount bool
 }
 
 // GotToken reports the token that TakeToken asked for.
@@ -45,7 +43,6 @@ func (c *Call) NoToken(now Time, fault question.Fault) {
 		// The operator has seen the seat and refused a token, and must not now choose what the user is told.
 		fault.Err = Errorf(Unavailable, "a token was refused, and no issuer gave another")
 	}
-	_, c.token.noAccount = errors.AsType[*wallet.AccountError](fault.Err)
 	c.machine.NoToken(now.Steady, c.facts(now), fault)
 }
 

@@ -1,7 +1,6 @@
 package call
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/phone/wallet"
 )
 
 // This file decides what is recorded of a question's end. The record follows what the app was told, since that decides
@@ -26,6 +24,7 @@ type Ending struct {
 	// Taken says that it left a stream by itself, when it had what it could take for a whole answer.
 	// Teased says that it had that much, and yet was left to wait for the end.
 	Taken, Teased bool
+	NoSignIn      bool // the question never had a token, since the app's own sign-in failed or did not return
 }
 
 // A Record is what must be stored of a question's end. If that fails, the question stays on record as in flight,
@@ -103,7 +102,7 @@ func (c *Call) ending(e Ending) draw.Ending {
 	switch {
 	case c.answer.state == answerRefused && code != Canceled && code != Interrupted:
 		return draw.Settled
-	case !c.requests.reached || code == StorageFailed || hasty || c.token.noAccount && c.machine.Attempts() == 0:
+	case !c.requests.reached || code == StorageFailed || hasty || e.NoSignIn:
 		return draw.Abandoned
 	default:
 		return draw.Unanswered
@@ -115,7 +114,7 @@ func (e Ending) Err(alarm draw.Alarm) error {
 	switch failure := e.Failure; {
 	case failure == nil:
 		return nil
-	case errors.As(failure, new(*wallet.AccountError)):
+	case e.NoSignIn:
 		return failure
 	case alarm.Raised() && (failure.Code == Unavailable || failure.Code == Busy):
 		// A claim of overload cannot be told from a lie, so it must not choose the code.

@@ -71,7 +71,7 @@ func (c *Call) mayEnter(now Time, l lot) (may, wait bool) {
 	if c.probe(now, to, !slices.Contains(r.left, to.Name)); c.isLost(to.Name) {
 		return false, false
 	}
-	if r.entering = cmp.Or(r.entering, now.Steady); now.Steady.Sub(r.entering) >= FarewellLimit {
+	if r.entering = cmp.Or(r.entering, now.Steady); now.Steady.Sub(r.entering) >= c.probeLimit() {
 		r.passedOver, r.entering = append(r.passedOver, to.Name), time.Time{}
 	}
 	return false, true
@@ -135,7 +135,7 @@ func (c *Call) lookElsewhere(now Time) bool {
 	}
 	switch unheard := c.probeOthers(now); {
 	case !c.device.regions.heardSince(d.since, r.others...):
-		return unheard && now.Steady.Sub(d.since) < FarewellLimit
+		return unheard && now.Steady.Sub(d.since) < c.probeLimit()
 	case !d.due.IsZero():
 		c.loseRegion(now)
 	case d.retried == d.misses:
@@ -201,8 +201,12 @@ func (c *Call) weighMiss(now Time) {
 type Probe struct {
 	Request *Request
 	Region  string
+	Limit   time.Duration
 	regains bool // the call could use the region, and wants more than its view
 }
+
+// probeLimit leaves a probe twice the three round trips of a new connection.
+func (c *Call) probeLimit() time.Duration { return max(FarewellLimit, 6*c.driver.Trip()) }
 
 func (c *Call) probe(now Time, r Region, regains bool) {
 	if rs := &c.device.regions; now.Steady.Sub(rs.probed[r.Name]) >= probeGap {
@@ -210,7 +214,7 @@ func (c *Call) probe(now Time, r Region, regains bool) {
 		if x := c.Aside(now, question.ViewOnly); x != nil {
 			x.Server = c.choose(now, r.ViewSources(), "", c.route.doubt.asked)
 			c.route.doubt.asked = putLast(c.route.doubt.asked, x.Server)
-			c.enqueue(Probe{x, r.Name, regains})
+			c.enqueue(Probe{x, r.Name, c.probeLimit(), regains})
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/wallet"
 )
 
@@ -16,13 +17,17 @@ func (a *asking) end(cause error, e call.Ending) error {
 	defer a.with(a.call.Close)
 	defer a.cancel()
 	if cause != nil {
+		e.NoSignIn = a.empty && a.last.Bytes == nil && a.client.refiller(a.home()).AwaitsSignIn()
+		if e.NoSignIn && errors.Is(cause, question.ErrSilent) {
+			cause = call.Errorf(call.Unavailable, "the app's AccountToken did not return")
+		}
 		e.Failure = call.Explain(cause, a.ctx.Err())
 	}
 	var record call.Record
 	var farewell *call.Request
 	a.with(func(now call.Time) { record, farewell = a.call.End(now, e) })
 	if farewell != nil {
-		a.sendAside(farewell, nil)
+		a.sendAside(farewell, call.FarewellLimit, nil)
 	}
 	if errors.Is(cause, call.StorageFailed) && errors.Is(cause, context.DeadlineExceeded) {
 		a.cancel() // The storage has had all of the call's time, so the app does not wait for it again.

@@ -87,7 +87,7 @@ func (r *run) refute(offered, own checkpoint.Tree) {
 		return
 	}
 	request.Ask.Size = offered.Size
-	r.sendAside(request, func(ctx context.Context, o *call.Offer) {
+	r.sendAside(request, call.FarewellLimit, func(ctx context.Context, o *call.Offer) {
 		v, err := view.Parse(o.Data)
 		if err != nil || !own.Extends(offered, v.Consistency) {
 			return

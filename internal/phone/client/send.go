@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/question"
@@ -78,8 +79,8 @@ func (r *run) ended(x *fetch, result call.Result) {
 }
 
 // sendAside makes a request that the call wants no report of, and that may outlast it. received may be nil.
-func (r *run) sendAside(request *call.Request, received func(context.Context, *call.Offer)) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), call.FarewellLimit)
+func (r *run) sendAside(request *call.Request, limit time.Duration, received func(context.Context, *call.Offer)) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), limit)
 	request.Meter = new(meter)
 	x := r.client.newFetch(request)
 	x.heard = func() {}
@@ -87,7 +88,7 @@ func (r *run) sendAside(request *call.Request, received func(context.Context, *c
 	r.client.inBackground(func() {
 		defer cancel()
 		if f := x.do(ctx).Fault; f != nil && f.Cause < question.Seat && request.Else != nil {
-			r.sendAside(request.Else, received)
+			r.sendAside(request.Else, limit, received)
 		}
 	})
 }

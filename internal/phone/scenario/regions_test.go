@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -284,5 +285,27 @@ func TestAQuestionPaysOnceToLeaveADeadPoolBeforeThatCloses(t *testing.T) {
 		p.answerIn("us", "during")
 		p.answerIn("us", "a new chat")
 		p.wantRedraws(1)
+	})
+}
+
+func TestAChatOnASlowLinkLeavesAClosedPoolForAnotherRegion(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		const trip = 1700 * time.Millisecond
+		p.intercept(func(req *http.Request) (*http.Response, error) {
+			if req.Method == http.MethodGet && slices.Contains(f.Machines(1), req.URL.Host) {
+				time.Sleep(2 * trip) // for a new connection
+			}
+			time.Sleep(trip)
+			return nil, nil
+		})
+		ctx, cancel := context.WithTimeout(blindlot.WithChat(t.Context(), "a chat"), 2*time.Minute)
+		defer cancel()
+		for _, region := range []string{"eu", "us"} {
+			if a, err := p.Ask(ctx, []byte(region)); err != nil || a.Pool != region {
+				t.Fatalf("got %+v, %v", a, err)
+			}
+			f.SetSeats(manifest.Out, seatsFrom(0, 10)...)
+			time.Sleep(30 * time.Second)
+		}
 	})
 }

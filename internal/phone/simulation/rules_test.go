@@ -51,9 +51,10 @@ func (s *story) answers(seat uint32, model string, at time.Time) bool {
 }
 
 // prospects reports whether some allowed pool is sure to answer a chat, and how many pools on the way to it may each take a move
-// before they show that they cannot. A dead seat that stays listed may be drawn any number of times, unless it is the chat's own.
+// before they show that they cannot. A dead seat that stays listed may be drawn any number of times, unless it is the chat's own
+// and one move is enough.
 func (s *story) prospects(c *chat, at time.Time) (sure bool, traps int) {
-	m := s.Log.Manifest()
+	m, ownIsDead := s.Log.Manifest(), false
 	for _, p := range s.table.Pools {
 		switch {
 		case p.Models[0] != c.model || !slices.Contains(s.allowed, p.Region) || s.spare(p, at) < 0:
@@ -62,13 +63,14 @@ func (s *story) prospects(c *chat, at time.Time) (sure bool, traps int) {
 				if s.dead[uint32(seat)] && (c.used.IsZero() || uint32(seat) != c.seat) {
 					return false, 0
 				}
+				ownIsDead = ownIsDead || s.dead[uint32(seat)]
 			}
 			sure = true
 		case s.conditions[p.Region].givesViews() && (c.used.IsZero() || s.poolOf(c.seat).Name != p.Name):
 			traps++
 		}
 	}
-	return sure, traps
+	return sure && (traps == 0 || !ownIsDead), traps
 }
 
 func (s *story) openChat() {
@@ -112,7 +114,7 @@ func (s *story) goOn() {
 // turn asks, with any trouble of the phone's own, and checks the draws and the error.
 // It reports whether an answer was owed to a chat that could spend the given funds.
 func (s *story) turn(c *chat, funds int) (_ blindlot.Code, owed bool) {
-	before, began, drawn := *c, s.now(), len(s.draws)
+	before, began, drawn, slept := *c, s.now(), len(s.draws), s.slept
 	isOwed := func(at time.Time) bool {
 		sure, traps := s.prospects(&before, at)
 		return sure && funds >= (1+traps)*draw.Unit && before.moves+traps < draw.MaxMoves || !before.used.IsZero() && s.answers(before.seat, c.model, at)
@@ -146,7 +148,8 @@ func (s *story) turn(c *chat, funds int) (_ blindlot.Code, owed bool) {
 	code := blindlot.CodeOf(err)
 	if err != nil {
 		s.failures++
-		s.checkError(code)
+		// A sleep breaks the probes, and a short deadline may leave no time for others.
+		s.checkError(code, s.undisturbed && (limit != deadline/5 || s.slept == slept))
 	}
 	return code, s.undisturbed && code != blindlot.SteeringSuspected && throughout(isOwed)
 }
@@ -200,9 +203,9 @@ func (s *story) checkDraws(c *chat, draws []client.Draw, throughout func(func(ti
 	}
 }
 
-func (s *story) checkError(code blindlot.Code) {
+func (s *story) checkError(code blindlot.Code, hadSignal bool) {
 	answering := slices.ContainsFunc(s.allowed, func(region string) bool { return s.conditions[region].givesViews() })
-	s.require(code != blindlot.Offline || !answering || !s.undisturbed, "the user was told to check the internet while a server answers")
+	s.require(code != blindlot.Offline || !answering || !hadSignal, "the user was told to check the internet while a server answers")
 	s.require(code != blindlot.SteeringSuspected || s.failures >= draw.AlarmRun, "steering was suspected with no cause")
 }
 

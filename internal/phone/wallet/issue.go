@@ -146,6 +146,7 @@ func (r *Refiller) comingKeys(ctx context.Context, plan manifest.KeyPlan) (map[u
 
 // account calls the app's AccountToken, which may ignore its context.
 func (r *Refiller) account(ctx context.Context) (string, error) {
+	r.awaitsSignIn.Store(true)
 	type result struct {
 		account string
 		err     error
@@ -171,6 +172,10 @@ func (r *Refiller) account(ctx context.Context) (string, error) {
 		case len(account) > token.MaxAccountToken:
 			return "", fmt.Errorf("%w that issuers take: this one has %d bytes, and the most is %d", ErrNoAccount, len(account), token.MaxAccountToken)
 		}
+		r.awaitsSignIn.Store(false)
 		return account, nil
 	}
 }
+
+// AwaitsSignIn reports whether the last call of AccountToken has failed, or has yet to return.
+func (r *Refiller) AwaitsSignIn() bool { return r.awaitsSignIn.Load() }

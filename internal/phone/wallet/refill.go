@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -52,7 +53,8 @@ type Config struct {
 // A Refiller fetches one device's tokens for one region, one batch at a time. It is safe for concurrent use.
 type Refiller struct {
 	Config
-	turn chan struct{} // holds a value while a batch is on its way
+	turn         chan struct{} // holds a value while a batch is on its way
+	awaitsSignIn atomic.Bool
 	// unsaved is a batch that the storage would not take. No other is bought until it does. Only the turn's holder uses it.
 	unsaved []device.Token
 
