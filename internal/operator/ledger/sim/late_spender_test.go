@@ -139,6 +139,8 @@ func TestKnownIssueAShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore(t *test
 	for seed := uint64(0); seed < 200; seed += 2 {
 		if _, err := missedNewStart(seed, 2); err != nil && strings.Contains(err.Error(), "false alarm") {
 			t.Skip("expected to fail: ", err)
+		} else if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
 	t.Fatal("the known issue did not show")
