@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 )
 
@@ -122,7 +123,7 @@ func TestTwinsBothFollowAnHonestLog(t *testing.T) {
 
 // Each witness does just what C2SP asks of it, and no later checkpoint can extend both branches.
 func TestKnownIssueAThiefOfTheLogsKeyStrandsTheWitnesses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
 		w := newWorld(t, 0, sound)
 		stolen, honest := grow(w.trunk.Fork(2), 1), grow(w.trunk.Fork(2), 2)
 		cosigners := 0
