@@ -17,12 +17,12 @@ import (
 	"os"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/operator/signer"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -107,7 +107,7 @@ type World struct {
 func Simulate(t *testing.T, config Config, story func(*testing.T, *World)) {
 	t.Parallel()
 	TokenKey()
-	synctest.Test(t, func(t *testing.T) { story(t, New(t, config)) })
+	known.Simulate(t, func(t *testing.T) { story(t, New(t, config)) })
 }
 
 // New returns a World whose servers are ready. It ends with the test.
