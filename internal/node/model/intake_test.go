@@ -77,6 +77,7 @@ func TestEveryQuestionThatMayHaveEndedTheServerGoesToNoSecondNode(t *testing.T) 
 	}{
 		"a slow crash":               {[]string{photo, text}, false, []error{errCrashed, errCrashed}},
 		"two heavy photos":           {[]string{heavy, claiming(10000), text}, true, []error{errCrashed, errCrashed, errFailed}},
+		"the same in a crash":        {[]string{heavy, claiming(10000), text}, false, []error{errCrashed, errCrashed, errCrashed}},
 		"a usual photo fills memory": {[]string{photo, text}, true, []error{errCrashed, errFailed}},
 	} {
 		simulate(t, func(t *testing.T, s *standIn) {
