@@ -275,10 +275,13 @@ func TestAQuestionPaysOnceToLeaveADeadPoolBeforeThatCloses(t *testing.T) {
 		p.answerIn("eu", "before")
 		p.rewire(func() {
 			f.Gateway = func(r fabrictest.Request) error {
-				if int(r.Seat) < euAndUS[0].Seats {
-					return problem.Unavailable
+				switch {
+				case int(r.Seat) >= euAndUS[0].Seats:
+					return nil
+				case r.Sealed:
+					return problem.SeatUnavailable
 				}
-				return nil
+				return problem.Unavailable
 			}
 		})
 		time.AfterFunc(15*time.Second, func() { f.SetSeats(manifest.Out, seatsFrom(0, 10)...) })
