@@ -254,7 +254,10 @@ func TestTheNodeReadsCallsInEachTemplatesForm(t *testing.T) {
 		keyedCall:  `<tool_call>f<arg_key>dose</arg_key><arg_value>5e-05</arg_value><arg_key>note</arg_key><arg_value> a</arg_value></tool_call>`,
 	} {
 		text := "<think>\nWhy?\n</think>\n\n" + call + "\n" + call
-		const mention = "I need no <tool_call> for this, and no [TOOL_CALLS] either."
+		mention := "I need no <tool_call> for this, and no [TOOL_CALLS] either."
+		if template != bareCall { // where a brace is the server's own sign of a call
+			mention += " I would write <tool_call>{...}</tool_call>."
+		}
 		s := speakerOf(t, templateWith(template, ""), []string{text, mention})
 		if got, err := s.means(t, strings.Replace(strictTool("{}"), `"f"`, `"fetch"`, 1), mention); err != nil || got.Text() != mention || got.ToolCalls != nil {
 			t.Errorf("beside %s, words came as %+v: %v", call, got, err)

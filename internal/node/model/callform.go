@@ -151,10 +151,10 @@ func (f *callForm) grammar(g *schema.Grammar, tools map[chat.Name]schema.Paramet
 
 func (f *callForm) afterMark() string { return strings.TrimLeft(f.open[len(f.mark):], " \t\r\n") }
 
-// leads returns what can follow the mark in a call. A model that writes anything else there only speaks of the mark.
+// leads returns what can follow the mark in a call, less its white space. A model that writes anything else there only speaks of the mark.
 func (f *callForm) leads(tools map[chat.Name]schema.Parameters) (leads []string) {
 	if rest := f.afterMark(); rest != "" {
-		return []string{rest[:max(strings.IndexAny(rest+" ", " \t\r\n[{\""), 1)]}
+		return []string{withoutSpace(rest)}
 	}
 	for _, name := range slices.Sorted(maps.Keys(tools)) {
 		leads = append(leads, string(name))

@@ -132,14 +132,15 @@ func (c *callReader) words() bool {
 
 // lead tells a call from words that only hold its mark.
 func (c *callReader) lead() bool {
-	space, rest, _ := strings.Cut(c.unread, c.form.mark)
-	rest, undecided := strings.TrimLeft(rest, " \t\r\n"), false
+	space, _, _ := strings.Cut(c.unread, c.form.mark)
+	undecided := false
 	for _, lead := range c.form.leads(c.tools) {
-		if c.form.mark == "" || strings.HasPrefix(rest, lead) {
+		_, does, may := c.sees(c.form.mark + lead)
+		if c.form.mark == "" || does {
 			c.stage = inCall
 			return c.then(c.expect(c.form.open, c.toolName))
 		}
-		undecided = undecided || strings.HasPrefix(lead, rest)
+		undecided = undecided || may
 	}
 	if !undecided {
 		c.say(len(space) + len(c.form.mark))

@@ -209,7 +209,7 @@ func (g *Grammar) Marks(text string) string {
 var whiteSpace = regexp.MustCompile(`\s+`)
 
 // Through matches any text up to the end of the first mark in it, and then a piece. If the mark is optional, it also matches a text with none.
-// If the piece has leads, a mark counts only where one of them comes next, after any white space. Any other is part of the text.
+// If the piece has leads, a mark counts only where one of them comes next, with any white space before or in it. Any other is part of the text.
 func (g *Grammar) Through(mark, then string, optional bool, leads ...string) string {
 	// step matches a character and what follows it. Only some letters each have a sequel of their own.
 	step := func(letters string, sequel func(string) string) string {
@@ -251,6 +251,8 @@ func (g *Grammar) Through(mark, then string, optional bool, leads ...string) str
 		switch {
 		case slices.Contains(leads, start), start != "" && strings.TrimSpace(start) == "":
 			return "" // the piece has the lead, and the white space was matched before
+		case strings.TrimRight(start, " \t\r\n") != start:
+			return mention(start[:len(start)-1])
 		case !leadsOn:
 			return after(start)
 		}

@@ -189,7 +189,7 @@ func TestAMarkBindsAModelOnlyWithALead(t *testing.T) {
 	g := NewGrammar()
 	m := machineOf(t, g.Root(g.Through("<c>", Literal("<f=a>"), true, "<f=")))
 	for text, want := range map[string]bool{
-		"a <c> b": true, "<c></c>": true, "<c>": true, "<c> <f": true, "<c><c>\n  <f=a>": true, "<c> or <c><f=a>": true,
+		"a <c> b": true, "<c></c>": true, "<c>": true, "<c> <f": true, "<c>< f>": true, "<c>< f=b": false, "<c><c>\n  <f=a>": true, "<c> or <c><f=a>": true,
 		"<c><f=b>": false, "<c>\n\n\n<f=a> b": false, "<c><c><f=": false, "<c><f<c><f=b>": false,
 	} {
 		if m.matches(text) != want {
