@@ -6,6 +6,6 @@
 
 **Cause.** Beside a strict tool the SDK's helper throws by itself at `length`, and before version 7.5 drops that error while the loop is busy. The proxy guarded only against its own errors.
 
-**Fix.** Such a helper gets a cut answer as one event, so it throws while the loop still waits.
+**Fix.** Such a helper gets a cut answer as one event, so it throws while the loop still waits. Log probabilities follow in a second, since the helper counts a first event's twice.
 
 **Tests.** `TestAHelperThatLosesLateErrorsLearnsOfTheLimitInItsFirstEvent`.

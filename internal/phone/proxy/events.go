@@ -151,8 +151,13 @@ func joinIfCut(events []byte) []byte {
 			for i := range whole.Message.ToolCalls {
 				whole.Message.ToolCalls[i].Index = &i
 			}
-			event.Choices[0] = chat.Choice{Delta: whole.Message, Logprobs: whole.Logprobs, FinishReason: reason}
-			return append(chat.AppendEvent(nil, event), bytes.TrimLeft(rest, "\r\n")...)
+			event.Choices[0] = chat.Choice{Delta: whole.Message, FinishReason: reason}
+			joined := chat.AppendEvent(nil, event)
+			if whole.Logprobs != nil { // the helper would count those of a first event twice
+				event.Choices[0] = chat.Choice{Delta: new(chat.Output), Logprobs: whole.Logprobs, FinishReason: reason}
+				joined = chat.AppendEvent(joined, event)
+			}
+			return append(joined, bytes.TrimLeft(rest, "\r\n")...)
 		}
 	}
 	return events

@@ -146,7 +146,7 @@ func TestACallerOfHTTP10GetsAllItsEventsOrAnError(t *testing.T) {
 func TestAHelperThatLosesLateErrorsLearnsOfTheLimitInItsFirstEvent(t *testing.T) {
 	const end = "data: {\"choices\":[],\"usage\":{}}\n\ndata: [DONE]\n\n"
 	c := &canned{contentType: chat.StreamType, body: func() io.Reader {
-		return strings.NewReader(`data: {"choices":[{"delta":{"content":"Take 4"}}]}` + "\n\n" + `data: {"choices":[{"delta":{"content":" a day"}}]}` + "\n\n" +
+		return strings.NewReader(`data: {"choices":[{"delta":{"content":"Take 4"}}]}` + "\n\n" + `data: {"choices":[{"delta":{"content":" a day"},"logprobs":{"content":[{"token":"day"}]}}]}` + "\n\n" +
 			`data: {"choices":[{"delta":{},"finish_reason":"length"}]}` + "\n\n" + end)
 	}}
 	_, got, err := post(t, c, func(r *http.Request) {
@@ -154,7 +154,8 @@ func TestAHelperThatLosesLateErrorsLearnsOfTheLimitInItsFirstEvent(t *testing.T)
 		r.Header.Set("X-Stainless-Package-Version", "6.49.0")
 		r.Header.Set("X-Stainless-Helper-Method", "stream")
 	})
-	if first, rest, _ := strings.Cut(got, "\n\n"); err != nil || !strings.Contains(first, "Take 4 a day") || !strings.Contains(first, `"length"`) || rest != end {
+	if first, rest, _ := strings.Cut(got, "\n\n"); err != nil || !strings.Contains(first, "Take 4 a day") || !strings.Contains(first, `"length"`) ||
+		strings.Contains(first, `"token"`) || strings.Count(rest, `"token"`) != 1 || strings.Contains(rest, " a day") || !strings.HasSuffix(rest, end) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
