@@ -45,6 +45,8 @@ So are its paths and the names of its tests: older entries come from before the 
 - [windows](windows.md): The client on Windows
 - [python](python.md): The client inside a Python app
 - [sdks-that-lose-errors](sdks-that-lose-errors.md): Making OpenAI's SDK for JavaScript throw, with no change to the app
+- [phone-simulation](phone-simulation.md): A simulation of the phone among regions
+- [unnamed-chats](unnamed-chats.md): No rule for unnamed chats keeps every promise
 
 ## A question's path
 
@@ -112,6 +114,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [exact-quota](exact-quota.md): An exact quota
 - [fresh-checkpoints](fresh-checkpoints.md): Who may say that nothing later exists
 - [replacement-ids](replacement-ids.md): A replacement has a random ID
+- [judged-once](judged-once.md): Judging a question once
 
 ## Running a fleet
 
@@ -146,6 +149,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [known-model-servers](known-model-servers.md): Which model servers a node serves
 - [checked-answers](checked-answers.md): Every finished answer meets its schema
 - [logged-orders](logged-orders.md): Logging every order, and planning both shifts
+- [evidence-compared](evidence-compared.md): Our checks of hardware evidence, beside the public verifiers'
 
 ## Checking and measuring
 

@@ -13,3 +13,17 @@
 
 The two lower totals come from a quieter host, and are no gain. In the one run with as much stolen time, an answer costs 3% more than the old median, and the issuer 13% more. It now calls every other issuer for each request.
 The waits varied too much to compare. The grammar's and the JPEG check's costs on llama.cpp were not measured end to end.
+
+## With the fixes of resumes, overload and pacing
+
+The same machine then ran `4e9a8c19` and `dd575e06` in turn, three times each. No run broke a promise.
+
+| | `dd575e06` | `4e9a8c19` |
+|---|---|---|
+| `peak:2400:80:25`: microseconds of CPU for an answer | 3,580, 3,933, 3,704 | 3,627, 3,917, 3,622 |
+| The issuer's part | 467, 504, 490 | 552, 593, 552 |
+| A chunk's added delay, p50 in ms | 6.9, 9.4, 7.6 | 16.4, 17.1, 16.4 |
+| `mobile:4000:200:30`: failed questions of 114,742 | 2, 8, 21 | 0, 6,349, 78 |
+| Time stolen by the host in those runs | 0.3%, 2.5%, 3.3% | 0.2%, 12.5%, 3.4% |
+
+The total is unchanged within the noise. The second load keeps the machine nearly 80% busy. We did not keep its failures' codes, so we do not know how many were broken answers, or whether the stolen time alone explains the 6,349.

@@ -7,6 +7,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [allof-as-object-crashes-server](allof-as-object-crashes-server.md): An `allOf` that was an object crashed the model server
 - [allof-forces-the-answer](allof-forces-the-answer.md): An `allOf` of several objects forced another answer than the model's
 - [allof-makes-any-value-an-object](allof-makes-any-value-an-object.md): An `allOf` of anything but objects could only be `{}`
+- [answers-break-with-no-fault](answers-break-with-no-fault.md): Answers broke under load with no fault
 - [any-value-becomes-object](any-value-becomes-object.md): A value of any type could only be an object
 - [archive-never-checks-itself](archive-never-checks-itself.md): An archive with a flipped bit was called whole
 - [archive-of-another-log](archive-of-another-log.md): The archive took another log for this one
@@ -21,10 +22,13 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [bad-seat-keeps-every-opening](bad-seat-keeps-every-opening.md): A bad seat kept every chat that opened with the same words
 - [bad-sector-in-digest-keys](bad-sector-in-digest-keys.md): A bad sector in `digest-keys` stopped a ledger replica at every start
 - [bad-sector-stops-ledger-replica](bad-sector-stops-ledger-replica.md): A ledger replica with a bad sector never started again
+- [balancers-resets-look-like-overload](balancers-resets-look-like-overload.md): A misconfigured balancer's resets looked like overload
 - [binding-takes-done-for-finish](binding-takes-done-for-finish.md): The mobile binding took a bare `[DONE]` for a finished chat
 - [blame-for-a-crash](blame-for-a-crash.md): A crash was blamed on innocent questions
 - [blip-halts-sound-rollout](blip-halts-sound-rollout.md): A cut of 4 s at one machine halted a sound rollout
 - [brackets-in-a-result-are-rejected](brackets-in-a-result-are-rejected.md): A tool's plain text was rejected as nested JSON
+- [browser-runs-out-of-connections](browser-runs-out-of-connections.md): A browser's answers failed when its connections ran out
+- [burst-fails-questions](burst-fails-questions.md): A burst failed questions that there was time for
 - [busy-issuer-forgets-credit](busy-issuer-forgets-credit.md): A busy issuer forgot an account's credit
 - [call-name-holds-control-token](call-name-holds-control-token.md): A call's or tool's name was read as control tokens
 - [canary-becomes-current](canary-becomes-current.md): A trial on one seat became the fleet's release
@@ -36,6 +40,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [changing-witnesses](changing-witnesses.md): A replica that lacked the new witness kept the lead, and stopped the fleet
 - [chat-meets-many-seats](chat-meets-many-seats.md): One chat could be read by any number of seats
 - [chat-page-double-click](chat-page-double-click.md): The chat page cancelled on a double click, and froze on a long question
+- [chat-stranded-for-a-day](chat-stranded-for-a-day.md): A chat with no redraw was stranded for a day
 - [chat-without-user-turn-draws-again](chat-without-user-turn-draws-again.md): A chat in which the model spoke first drew again
 - [chats-that-open-alike-swap-seats](chats-that-open-alike-swap-seats.md): Chats that opened alike went on at each other's seats
 - [cleanup-after-rollout-bars-chats](cleanup-after-rollout-bars-chats.md): Dropping the old release after a rollout barred open chats from their seats
@@ -62,19 +67,23 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [damaged-proof-stays-evidence](damaged-proof-stays-evidence.md): A damaged proof stayed as evidence against an honest log
 - [dead-branch-holds-reclaim](dead-branch-holds-reclaim.md): A leader offered a dead branch for ever
 - [dead-branch-no-shorter-strands-witness](dead-branch-no-shorter-strands-witness.md): A dead branch that the log has not outgrown strands a witness that restarts
+- [dead-fleet-locks-out-approvals](dead-fleet-locks-out-approvals.md): A dead fleet locked out the approval that would mend it
 - [dead-nameserver-freezes-provider-keys](dead-nameserver-freezes-provider-keys.md): One dead nameserver kept an issuer from reading the provider's keys
 - [dead-tunnels-hold-a-question](dead-tunnels-hold-a-question.md): Connections that led nowhere held a question for 4 s
 - [dead-wallet-fails-questions](dead-wallet-fails-questions.md): A wallet of dead tokens failed question after question
+- [deaf-leader-closes-sound-region](deaf-leader-closes-sound-region.md): A leader that could not hear one region closed its sound pool
 - [deep-queue-aborts-upload](deep-queue-aborts-upload.md): Hedges put out the upload that a relay was taking
 - [deep-queue-loses-answer](deep-queue-loses-answer.md): A link with a queue of 3 s lost answers
 - [deep-schema-panics](deep-schema-panics.md): A very deep schema panicked the app
 - [departed-seats-pick-restored-release](departed-seats-pick-restored-release.md): Seats that had left the roster chose a restored fleet's release
+- [deputy-lacks-retired-signature](deputy-lacks-retired-signature.md): Witnesses that knew only a retired key did not cosign for a deputy
 - [digest-key-copied-late](digest-key-copied-late.md): A digest key that came after its config was never read
 - [digest-key-retired-in-use](digest-key-retired-in-use.md): The manual's steps deleted the digest key that was in use
 - [disclaimer-attracts-chats](disclaimer-attracts-chats.md): A seat that began with the app's disclaimer attracted other chats
 - [documents-reach-node](documents-reach-node.md): Documents and unknown files reached the node whole
 - [done-rollout-names-no-dead-seat](done-rollout-names-no-dead-seat.md): A rollout that was done did not name every seat that it had left
 - [doubt-was-quota-exceeded](doubt-was-quota-exceeded.md): An account with quota left was told that it had none
+- [draft-approves-revoked-chip](draft-approves-revoked-chip.md): The approval that admitted a seat never checked its chip
 - [earlier-calls-numbers-rounded](earlier-calls-numbers-rounded.md): Numbers in earlier calls reached the model rounded
 - [early-photo-fails-question](early-photo-fails-question.md): An early photo made questions fail
 - [early-photo-restarts-at-20-s](early-photo-restarts-at-20-s.md): An early photo's upload started again at 20 s
@@ -114,12 +123,17 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [floods-starve-parts-and-cancels](floods-starve-parts-and-cancels.md): A flood of parts or cancels shut out sound ones
 - [forced-tool-ignored](forced-tool-ignored.md): A forced tool gave a call of another
 - [fork-signed-before-blind-witnesses](fork-signed-before-blind-witnesses.md): With no witness that shows its branch, two lost disks can make the log sign a fork
+- [former-node-cannot-be-dialled](former-node-cannot-be-dialled.md): A short cut in a rollout broke every answer of the former node
+- [former-witness-loses-its-authority](former-witness-loses-its-authority.md): Replacing a witness still stalled the log, with no restart
 - [frozen-neighbour-hangs-ask](frozen-neighbour-hangs-ask.md): A paused process that shared the folder hung the others
 - [full-disk-burns-a-batch-each-run](full-disk-burns-a-batch-each-run.md): On a full disk, each run of `blindlot ask` lost a batch
 - [full-disk-burns-quota](full-disk-burns-quota.md): A full disk burnt the day's quota
 - [full-disk-halts-rollout](full-disk-halts-rollout.md): One platform's full disk halted a sound rollout
+- [full-fleet-denies-resume-its-key](full-fleet-denies-resume-its-key.md): A full fleet denied a resume its gateway key
+- [full-pool-sends-others-abroad](full-pool-sends-others-abroad.md): One full pool sent another model's questions abroad
 - [full-witness-stays-ready](full-witness-stays-ready.md): A witness with a full disk said ready
 - [function-result-goes-to-wrong-call](function-result-goes-to-wrong-call.md): A `function` message was given to the last call, whatever it named
+- [function-results-swapped](function-results-swapped.md): Results in the role `function` were swapped
 - [functions-unseen](functions-unseen.md): The model never saw `functions`
 - [gateway-passes-to-revoked-release](gateway-passes-to-revoked-release.md): Gateways passed questions to a revoked release
 - [gateway-sends-phone-to-issuer](gateway-sends-phone-to-issuer.md): Any gateway could send a phone to an issuer
@@ -129,6 +143,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [gone-phone-keeps-slot](gone-phone-keeps-slot.md): A phone that has gone keeps its slot
 - [grammar-changes-values](grammar-changes-values.md): llama.cpp's grammar changed values, and the result met the schema
 - [grammar-hangs-node](grammar-hangs-node.md): One short grammar ended a node
+- [greetings-and-drafts-confirm-guesses](greetings-and-drafts-confirm-guesses.md): Greetings and drafts confirmed a guess at another user's words
 - [ground-hides-labels](ground-hides-labels.md): The node painted a chart's labels out
 - [guessed-opening-gets-the-secret](guessed-opening-gets-the-secret.md): A stranger at a shared proxy could confirm a guess at a chat's opening
 - [half-a-part-watches-the-node](half-a-part-watches-the-node.md): A relay watches a node with half of an upload
@@ -143,18 +158,24 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [harmony-tokens-pass-unescaped](harmony-tokens-pass-unescaped.md): With gpt-oss's tokens, a user's text could forge a system turn
 - [heads-of-many-fields](heads-of-many-fields.md): Heads of many short fields took a relay to 1.4 GB
 - [heartbeats-hold-a-photo](heartbeats-hold-a-photo.md): A relay that sent only heartbeats held a photo past its deadline
+- [heartbeats-show-the-release](heartbeats-show-the-release.md): Heartbeats showed which release a node ran
 - [hedged-upload-shares-its-link](hedged-upload-shares-its-link.md): Two copies of an upload shared the link to their end
 - [hedges-burn-a-token](hedges-burn-a-token.md): A hedge and its first copy burned their token
 - [hedges-keep-relays-behind](hedges-keep-relays-behind.md): Hedges kept overloaded relays behind
 - [heif-keeps-colour-profile](heif-keeps-colour-profile.md): A HEIF or AVIF kept its ICC profile
 - [heif-keeps-thumbnail](heif-keeps-thumbnail.md): A HEIF kept its thumbnails and other pictures
+- [hello-over-ipv6-minimum](hello-over-ipv6-minimum.md): The phone's QUIC hello was too large for the smallest IPv6 path
+- [helm-rollback-never-reaches-broken-pod](helm-rollback-never-reaches-broken-pod.md): Undoing a Helm upgrade never reached the broken pod
+- [helper-passes-answer-cut-at-limit](helper-passes-answer-cut-at-limit.md): A busy loop over `.stream()` never learnt that its answer had met the limit
 - [higher-class-gets-less-than-its-quota](higher-class-gets-less-than-its-quota.md): An account that moved to a higher class got less than its quota
 - [hours-denial-wins-draw](hours-denial-wins-draw.md): An hour's denial won a chat a new draw
 - [http-uploads-fill-a-nodes-link](http-uploads-fill-a-nodes-link.md): A flood of uploads over HTTP took four times the memory
 - [hung-disk-keeps-gateway-from-keys](hung-disk-keeps-gateway-from-keys.md): A gateway whose disk hung got no new key or address
 - [hung-disk-stays-ready](hung-disk-stays-ready.md): A server whose disk had hung said `ready`
+- [hung-disks-stop-slow-log](hung-disks-stop-slow-log.md): A long hang stopped a log with slow clocks for good
 - [hung-ledger-disk-freezes-readyz](hung-ledger-disk-freezes-readyz.md): A hung disk froze a ledger replica's health port
 - [hung-monitor-stays-green](hung-monitor-stays-green.md): A monitor that hung kept its verdict green
+- [hybrid-model-never-starts](hybrid-model-never-starts.md): The node's check of the cache crashed llama.cpp with a recurrent model
 - [idle-http2-holds-a-megabyte](idle-http2-holds-a-megabyte.md): An idle HTTP/2 connection held a megabyte
 - [integer-bounds-cut-numbers](integer-bounds-cut-numbers.md): A 64-bit bound made every integer one digit
 - [integer-or-number-refused](integer-or-number-refused.md): A range of `["integer","number"]` with no integer in it was refused
@@ -172,14 +193,19 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [kotlin-timeout-in-mid-answer-crashes-app](kotlin-timeout-in-mid-answer-crashes-app.md): A timeout in mid-answer could still crash a Kotlin app
 - [kotlin-timeout-waits-for-thread](kotlin-timeout-waits-for-thread.md): In Kotlin a timeout did not bound a call that waited for a thread
 - [langchain-drops-unstored-reasoning](langchain-drops-unstored-reasoning.md): LangChain lost the reasoning when `store` was false
+- [large-bundle-marks-its-seat](large-bundle-marks-its-seat.md): A hostile seat could mark itself with a large bundle
 - [largest-zone-dead-restart-stops-shard](largest-zone-dead-restart-stops-shard.md): A planned restart stops a shard once the largest zone is dead
 - [last-seat-left-crashing](last-seat-left-crashing.md): The last seat of a rollout was left crashing, and not named
 - [last-seat-out-fails-rollout](last-seat-out-fails-rollout.md): `release rollout` gave up on a rollout that was done a second later
 - [late-answer-frees-retry](late-answer-frees-retry.md): An answer that came just before the app's limit freed its retry
+- [late-chunks-group-answers](late-chunks-group-answers.md): A relay could group the answers of a seat that was a little late
+- [late-copy-undoes-later-order](late-copy-undoes-later-order.md): A late copy of an acknowledged order undid a later one
+- [late-nodes-are-blamed](late-nodes-are-blamed.md): A gateway blamed live seats when all were late together
 - [late-replica-voids-new-epoch](late-replica-voids-new-epoch.md): The slower of two damaged replicas voided the new epoch too
 - [late-spender-ignored](late-spender-ignored.md): A gateway that knew nothing vouched for two old ledger disks
 - [late-spender-recalls-refilled-replica](late-spender-recalls-refilled-replica.md): A late spender made a refilled replica pass for damaged
 - [late-witnesses-ahead-stop-log](late-witnesses-ahead-stop-log.md): Two witnesses on a dead branch stranded each one that restarted
+- [ledger-outage-blocks-resumes](ledger-outage-blocks-resumes.md): A gateway with no ledger got no resumes
 - [ledger-pause-loses-quota](ledger-pause-loses-quota.md): A pause of the ledger cost an account its quota
 - [ledger-replica-under-a-new-name](ledger-replica-under-a-new-name.md): A ledger replica under a new name never joined, and the next restart stopped its shard
 - [left-behind-seat-forgotten](left-behind-seat-forgotten.md): A seat that a finished rollout had yet to move was forgotten by the next
@@ -190,12 +216,15 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [log-outage-needs-two-relays](log-outage-needs-two-relays.md): With the log down, a phone needed two relays
 - [log-pause-in-zone-outage-ends-proxy](log-pause-in-zone-outage-ends-proxy.md): A pause of the log in a zone's outage stopped a proxy
 - [log-restart-with-one-down](log-restart-with-one-down.md): With one of three log replicas dead, a restart of a second stops the log
+- [log-without-witnesses-idles-deputies](log-without-witnesses-idles-deputies.md): A log that lost only its way to the witnesses stopped every question
 - [lone-allof-drops-its-neighbours](lone-allof-drops-its-neighbours.md): An `allOf` with one member dropped the type and range beside it
 - [long-name-crashes-server](long-name-crashes-server.md): One long name of a property crashed the model server
 - [long-no-proxy-stops-npm](long-no-proxy-stops-npm.md): A long `NO_PROXY` kept the npm package from starting
 - [long-pause-costs-a-batch](long-pause-costs-a-batch.md): A long pause of the ledger costs an account the batch that it had asked for
 - [long-refusal-wedges-relay](long-refusal-wedges-relay.md): One long refusal wedged a relay's link
 - [longer-dead-branch-hides-kept-entries](longer-dead-branch-hides-kept-entries.md): A longer dead branch hid the entries that five witnesses kept
+- [longer-route-to-gateways-throttles-relays](longer-route-to-gateways-throttles-relays.md): Distance was taken for a queue
+- [lost-config-lets-regions-swap](lost-config-lets-regions-swap.md): Without a log replica's config, provisioning let another region come first
 - [lost-connection-forfeits-the-heir](lost-connection-forfeits-the-heir.md): One lost connection cost a stopping ledger replica its heir
 - [lost-digest-key-bound-for-good](lost-digest-key-bound-for-good.md): A digest key that was lost with the desk stopped all tokens for good
 - [lost-disk-in-log-outage-gets-no-keys](lost-disk-in-log-outage-gets-no-keys.md): A machine that lost its disk while the log was down got no keys
@@ -208,11 +237,13 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [marked-certificate-refused](marked-certificate-refused.md): A chip's certificate in PEM was refused as Windows saves it
 - [measured-folder-grows](measured-folder-grows.md): Files added to a measured folder were never noticed
 - [megapixels-uncounted](megapixels-uncounted.md): The limit on pixels missed several formats
+- [mention-becomes-a-call](mention-becomes-a-call.md): A model that only mentioned its mark for calls was forced to call a tool
 - [merge-keeps-only-the-last-property](merge-keeps-only-the-last-property.md): A subtype that restated a property lost its base's schema for it
 - [merged-bounds-keep-the-looser](merged-bounds-keep-the-looser.md): An inclusive bound hid a tighter exclusive one
 - [merged-tool-calls](merged-tool-calls.md): Two tool calls were merged into one
 - [midnight-empties-status](midnight-empties-status.md): A question at midnight made Status say all day that none was left
 - [mistaken-order-moves-the-way-back](mistaken-order-moves-the-way-back.md): An order that moved no seat sent the next rollback two releases back
+- [model-is-shown-another-schema](model-is-shown-another-schema.md): Some models were shown another schema than the app wrote
 - [monitor-blind-to-held-fleet](monitor-blind-to-held-fleet.md): The monitor excused a fleet that was held at 70%, for as long as the operator liked
 - [monitor-blind-to-night-downgrade](monitor-blind-to-night-downgrade.md): The monitor missed a downgrade of sleeping seats
 - [monitor-drops-ahead-checkpoint](monitor-drops-ahead-checkpoint.md): The monitor called a forked checkpoint `ahead`, and threw it away
@@ -223,7 +254,9 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [monitor-passes-over-checkpoints](monitor-passes-over-checkpoints.md): The monitor gave a verdict on checkpoints that it had not judged
 - [monitor-passes-over-unverified-note](monitor-passes-over-unverified-note.md): The monitor passed over a note that it could not verify
 - [monitor-refuses-fork-after-key-rotation](monitor-refuses-fork-after-key-rotation.md): After the log's key was rotated, the monitor refused a proof of a fork
+- [morning-halt-is-called-a-downgrade](morning-halt-is-called-a-downgrade.md): The monitor called a halted trial a downgrade, in a change of shift
 - [morning-rollback-skips-day-seats](morning-rollback-skips-day-seats.md): A rollback in a change of shift left most seats on the bad release
+- [morning-rollout-is-called-a-dip](morning-rollout-is-called-a-dip.md): The monitor accused a rollout that ran into the morning
 - [moved-seats-never-approved](moved-seats-never-approved.md): A small pool could not take a seat from another
 - [mp3-cut-and-tags](mp3-cut-and-tags.md): An MP3 lost the end of its sound
 - [mp3-tags-survive](mp3-tags-survive.md): An MP3 kept the tags in its middle and at its end
@@ -238,7 +271,11 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [new-monitor-blind-to-held-fleet](new-monitor-blind-to-held-fleet.md): A new monitor excused a fleet that was held at 70% after a rollout
 - [new-peer-stops-witnesses](new-peer-stops-witnesses.md): A new peer stops the witnesses while two are dead
 - [new-provider-key-signs-out](new-provider-key-signs-out.md): A good JWT under the provider's new key was called unauthorized
+- [new-root-voids-silent-seats-quote](new-root-voids-silent-seats-quote.md): A new trust root left a seat listed that every phone refused
 - [new-shard-restarts-the-log](new-shard-restarts-the-log.md): A new shard needed a restart of the log
+- [newest-backup-skips-guards](newest-backup-skips-guards.md): A desk that was restored from the newest backup skipped three refusals
+- [next-root-drops-bought-relay](next-root-drops-bought-relay.md): A proposed trust root dropped a bought relay's authority
+- [nginx-short-cut-breaks-answers](nginx-short-cut-breaks-answers.md): Behind nginx, one second of resets broke every open answer
 - [night-restore-undoes-rollback](night-restore-undoes-rollback.md): A restore at night undid a rollback
 - [nil-manifest-in-send](nil-manifest-in-send.md): A request could meet no manifest
 - [no-alert-under-the-roster](no-alert-under-the-roster.md): Nothing warned the operator before phones refused a fleet under 80% of its roster
@@ -259,6 +296,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [old-disk-after-old-restore-and-upgrade](old-disk-after-old-restore-and-upgrade.md): A replica that missed an old restore, and ran its old program once, exited at every start
 - [old-disk-after-reclaim](old-disk-after-reclaim.md): An earlier disk stops the log after a reclaim
 - [old-disk-after-restore](old-disk-after-restore.md): A disk from before a restore erased the log
+- [old-disk-found-late-voids](old-disk-found-late-voids.md): An old disk that had long been made good voided its shard
 - [old-disk-stops-log-of-three](old-disk-stops-log-of-three.md): A disk of five stopped a log of three
 - [old-disk-stops-replica-of-five](old-disk-stops-replica-of-five.md): A disk of three could not return among five
 - [old-empty-replicas-after-restore](old-empty-replicas-after-restore.md): An empty replica of `04e153e` never learnt the era
@@ -271,15 +309,21 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [one-bad-bit-stops-restore](one-bad-bit-stops-restore.md): One bad bit in the archive stopped a restore
 - [one-dead-relay-ends-calls](one-dead-relay-ends-calls.md): One dead relay ended calls after 3 s
 - [one-failed-test-rejects-all-chats](one-failed-test-rejects-all-chats.md): One failed chat at start made a node reject every chat
+- [one-host-keeps-questions-out](one-host-keeps-questions-out.md): One host left a relay 30 questions a second
 - [one-pause-blinds-the-hedge](one-pause-blinds-the-hedge.md): One pause made a phone wait 10 s on a silent relay
+- [one-pool-shuts-out-the-others](one-pool-shuts-out-the-others.md): One full or dead pool shut out the others
 - [one-relay-hides-revocation](one-relay-hides-revocation.md): One relay could hide a revocation
 - [one-relay-hides-revocation-again](one-relay-hides-revocation-again.md): One relay hid a revocation from a wrong clock, or from a single source
+- [one-seat-fills-gateways-with-formers](one-seat-fills-gateways-with-formers.md): One hostile seat failed half of all questions
+- [one-sick-node-keeps-fleet-cold](one-sick-node-keeps-fleet-cold.md): One crashing node kept a cold start going
 - [one-witness-clock](one-witness-clock.md): One witness's wrong clock disabled every relay's guard, and kept nodes from restarting
 - [only-three-relays](only-three-relays.md): A question that kept its seat went round only three relays
 - [open-chat-draws-again](open-chat-draws-again.md): An open chat lost its seat to other requests
 - [open-object-drops-schema](open-object-drops-schema.md): llama.cpp dropped the schema of an open object with some names
 - [open-object-never-ends](open-object-never-ends.md): A small model invented properties until its limit
 - [opinion-outlives-its-view](opinion-outlives-its-view.md): A second opinion passed to an older view
+- [optional-properties-repeat](optional-properties-repeat.md): A model went round in an object's optional properties
+- [options-name-unmeasured-files](options-name-unmeasured-files.md): A model server's options could name files that were not measured
 - [other-servers-go-unchecked](other-servers-go-unchecked.md): With other servers than llama.cpp, a template could leave out a message
 - [other-servers-read-control-tokens](other-servers-read-control-tokens.md): With other servers than llama.cpp, a user's `</s>` was a control token
 - [out-of-memory-ends-many-nodes](out-of-memory-ends-many-nodes.md): A photo that took all the memory ended four nodes
@@ -289,6 +333,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [overtaken-retreat-keeps-bad-release](overtaken-retreat-keeps-bad-release.md): A rollback returned to a release that the fleet had been leaving by name
 - [overtaken-rollback-returns-to-bad-release](overtaken-rollback-returns-to-bad-release.md): A rollback after two failed hotfixes went to the bad release
 - [own-fault-is-an-outage](own-fault-is-an-outage.md): A question's own fault was reported as an outage
+- [own-storage-can-be-sent-to-issuer](own-storage-can-be-sent-to-issuer.md): A gateway could send an app with its own storage to an issuer
 - [own-storage-hides-restore](own-storage-hides-restore.md): A restore of an app's own storage refilled the redraws
 - [own-transport-misses-new-authority](own-transport-misses-new-authority.md): An app's own transport never learnt of a new TLS authority
 - [padded-requests-shut-out-large-questions](padded-requests-shut-out-large-questions.md): Padded requests shut out large questions
@@ -323,6 +368,8 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [recordings-end-servers](recordings-end-servers.md): A very short or very long recording ended model servers
 - [recovery-deadlocks](recovery-deadlocks.md): The rollout that should end an outage never started
 - [redrawn-photos-fill-node](redrawn-photos-fill-node.md): A question of 1.4 MiB took 3.6 GB of its node
+- [redraws-that-could-not-help](redraws-that-could-not-help.md): Redraws were spent where no other seat could help
+- [refilled-issuers-stop-deputising](refilled-issuers-stop-deputising.md): Issuers that lost their disks in an outage of the log stopped deputising
 - [refusal-after-midnight-counts-for-yesterday](refusal-after-midnight-counts-for-yesterday.md): A true refusal just after midnight left Status at the whole quota
 - [refusals-bring-on-a-refill](refusals-bring-on-a-refill.md): Refusals brought on a light user's next refill
 - [refused-claim-behind-an-array](refused-claim-behind-an-array.md): A `refuse` rule that pointed through a list never matched
@@ -338,6 +385,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [removed-issuer-gets-new-keys](removed-issuer-gets-new-keys.md): A removed issuer was given the keys that replaced the stolen ones
 - [removed-region-stops-log](removed-region-stops-log.md): After a region was removed, the next restart stopped the log
 - [renamed-shard-accepts-twice](renamed-shard-accepts-twice.md): A shard under three new names accepted tokens twice
+- [repeated-claim-voids-shard](repeated-claim-voids-shard.md): A restart voided a shard whose last vote was a repeated claim
 - [repeated-flag-is-dropped](repeated-flag-is-dropped.md): A second `--except` dropped the first
 - [repeated-message-hides-lost-one](repeated-message-hides-lost-one.md): With vLLM, a repeated message could hide a lost one
 - [repeated-revoke-fails-in-pools](repeated-revoke-fails-in-pools.md): A repeated `revoke --then` failed
@@ -347,12 +395,14 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [replaced-log-returns-and-forks](replaced-log-returns-and-forks.md): Replaced log machines came back together, and forked the log
 - [replaced-machine-still-accepted](replaced-machine-still-accepted.md): A replaced relay was still accepted
 - [replaced-quorum-accepts-twice](replaced-quorum-accepts-twice.md): Gateways went on spending on replaced replicas
+- [replaced-quorum-out-of-reach](replaced-quorum-out-of-reach.md): Replaced replicas that nobody could reach accepted tokens twice
 - [replaced-replica-stays](replaced-replica-stays.md): A replaced ledger replica never exited
 - [replay-after-restart](replay-after-restart.md): A restarted relay forwarded a copied first flight
 - [replica-that-never-joined-reuses-a-term](replica-that-never-joined-reuses-a-term.md): A log replica that had never joined reused a lost term
 - [reserves-were-free](reserves-were-free.md): A changed client got more than its quota, every day
 - [responses-mislays-tool-results](responses-mislays-tool-results.md): The Responses API swapped or emptied tools' results
 - [restart-clears-a-doubted-view](restart-clears-a-doubted-view.md): A restart made a phone with a slow clock trust a view that it had doubted
+- [restart-forgets-former-witness](restart-forgets-former-witness.md): A restart in the middle of replacing a witness stalled the log
 - [restart-outlasts-30-seconds](restart-outlasts-30-seconds.md): A turn that waited for its seat's restart outlasted the call's 30 s
 - [restart-while-one-is-dead](restart-while-one-is-dead.md): With one ledger replica dead, a restart of a second stopped the shard
 - [restore-after-trial-loses-way-back](restore-after-trial-loses-way-back.md): A restore took the way back from a rollout that followed a trial
@@ -367,6 +417,8 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [restored-replicas-not-followed](restored-replicas-not-followed.md): No running server followed a log that was restored under new names
 - [restored-wallet-fails-across-restarts](restored-wallet-fails-across-restarts.md): A restored wallet fails questions across restarts
 - [restored-wallet-fails-later](restored-wallet-fails-later.md): A restored wallet failed questions once its new batch was used
+- [results-escape-the-nodes-checks](results-escape-the-nodes-checks.md): A tool's results got round the bound on nesting, and spelled control tokens
+- [resume-gives-up-early](resume-gives-up-early.md): A resume gave up early, went to the wrong region, or kept an ended key
 - [resume-through-new-gateway](resume-through-new-gateway.md): A gateway that had just started ended an answer that a vacated node held
 - [resumed-retreat-rolls-back-to-bad-release](resumed-retreat-rolls-back-to-bad-release.md): After a restore, a rollback went to the release that the fleet was fleeing
 - [resumed-rollout-leaves-seats-crashing](resumed-rollout-leaves-seats-crashing.md): A resumed rollout ignored the seats that had moved before the restore
@@ -405,6 +457,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [safe-to-stop-beside-unpaired-peers](safe-to-stop-beside-unpaired-peers.md): A shard burned every token after stops that were called safe
 - [same-opening-steals-chat](same-opening-steals-chat.md): A second chat with the same opening took the first from its seat
 - [scanner-tiff](scanner-tiff.md): A scanner's TIFF lost its picture
+- [scrub-burns-open-claims](scrub-burns-open-claims.md): A mended journal turned open claims into spends
 - [sdk-7-passes-aborted-answer](sdk-7-passes-aborted-answer.md): Version 7 of OpenAI's SDK ended an aborted stream quietly
 - [seat-added-in-rollout](seat-added-in-rollout.md): A seat that was added during a rollout kept the old release
 - [seat-collects-openings](seat-collects-openings.md): A seat that collected identical openings kept whichever chat went on
@@ -415,15 +468,19 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [seat-that-always-fails-goes-back](seat-that-always-fails-goes-back.md): A seat that failed on any release was sent back
 - [seats-left-on-the-old-release](seats-left-on-the-old-release.md): A finished rollout left seats on the old release
 - [second-former-node-hides-the-first](second-former-node-hides-the-first.md): An answer could not be resumed once its seat had changed nodes twice
+- [second-order-widens-trial](second-order-widens-trial.md): Each further order gave three more seats an unproven release
 - [second-stop-forfeits-the-heir](second-stop-forfeits-the-heir.md): A second planned stop forfeits the heir
 - [server-home-outlives-platform](server-home-outlives-platform.md): A model server's files outlived its killed platform
 - [servers-choose-prepared-draw](servers-choose-prepared-draw.md): Servers could choose which prepared draw was used
 - [shard-voided-once-more](shard-voided-once-more.md): A shard that loses every disk twice in one epoch can be voided once more
 - [shardless-gateway-returns-without-the-log](shardless-gateway-returns-without-the-log.md): Without the log, relays return to a gateway that lacks a shard
+- [shared-context-fails-sound-chats](shared-context-fails-sound-chats.md): Without `--parallel`, sound chats failed each other
 - [shared-draws-miscounted](shared-draws-miscounted.md): Shared draws showed a seat two chats, or gave a chat too many seats
+- [shared-end-of-quota-is-not-told](shared-end-of-quota-is-not-told.md): A quota that two issuers ended together looked like an outage
 - [shared-key-taken-for-a-copy](shared-key-taken-for-a-copy.md): A gateway took different requests for copies of one
 - [short-answer-draws-again](short-answer-draws-again.md): A short or repeated answer drew again, for an app that sends only the last answer
 - [short-cut-loses-tokens-and-quota](short-cut-loses-tokens-and-quota.md): A cut of 2.6 s lost tokens and whole quotas
+- [short-drain-costs-redraws](short-drain-costs-redraws.md): A short `drain` made planned work cost redraws
 - [short-pause-of-node-breaks-answers](short-pause-of-node-breaks-answers.md): A node that paused for 5.5 s lost its readers
 - [sick-servers-say-ready](sick-servers-say-ready.md): Servers whose copy of the log had frozen said that they were ready
 - [sideways-photo](sideways-photo.md): The model saw a portrait photo sideways
@@ -443,11 +500,14 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [slow-publication](slow-publication.md): A publication took 6.4 s
 - [slow-reader-loses-answer](slow-reader-loses-answer.md): An app that read slowly lost its answer
 - [slow-uplink-costs-a-second-token](slow-uplink-costs-a-second-token.md): A long question on a slow uplink cost a second token
+- [slow-upload-outlasts-its-node](slow-upload-outlasts-its-node.md): A slow upload outlasted its node's patience
 - [slow-uploads-shut-out-photos](slow-uploads-shut-out-photos.md): Uploads that trickled shut out everyone's photos
 - [slow-witness-disks-stop-log](slow-witness-disks-stop-log.md): Three slow disks kept every restarted witness out
 - [slow-witnesses-pass-the-lead-round](slow-witnesses-pass-the-lead-round.md): Slow witnesses made the leaders hand over to each other without end
 - [slow-witnesses-stop-at-once](slow-witnesses-stop-at-once.md): When most witnesses' clocks stepped back, every question failed
 - [small-numbers-rounded](small-numbers-rounded.md): Gemma 4's templates showed small numbers rounded
+- [sound-prefill-rejected](sound-prefill-rejected.md): A sound start of JSON was rejected for its order or spacing
+- [sound-region-never-tried](sound-region-never-tried.md): A phone never tried a sound region
 - [sound-replica-voids-shard-of-five](sound-replica-voids-shard-of-five.md): A sound replica voided a shard of five
 - [sound-requests-rejected](sound-requests-rejected.md): Sound requests were `rejected`
 - [spenders-forget-a-replacement](spenders-forget-a-replacement.md): One ballot made spenders forget a replacement
@@ -457,6 +517,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [stale-leader-acknowledges](stale-leader-acknowledges.md): A replaced leader acknowledged orders and dropped them
 - [stale-log-says-live](stale-log-says-live.md): A log that had lost entries said that it was live
 - [stale-tail-defeats-reclaim](stale-tail-defeats-reclaim.md): One uncommitted entry defeats the reclaim
+- [stale-view-outlasts-30-s](stale-view-outlasts-30-s.md): A question was sealed to a seat 47 s after its retirement
 - [stalled-caller-keeps-proxy-from-stopping](stalled-caller-keeps-proxy-from-stopping.md): A caller that has stopped reading keeps a proxy from exiting
 - [stalled-guests-hold-descriptors](stalled-guests-hold-descriptors.md): A body that never came, or a response that was never read, held a descriptor for good
 - [state-confirms-guess](state-confirms-guess.md): A copy of the device's state confirms a guess at a recent question (open)
@@ -470,6 +531,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [stopped-proxy-cuts-slow-reader-cleanly](stopped-proxy-cuts-slow-reader-cleanly.md): A stopped proxy cuts a slow reader's answer with no error
 - [stopped-proxy-ends-stream-without-error](stopped-proxy-ends-stream-without-error.md): A proxy that was stopped cut its streams with no error
 - [stopping-relay-keeps-listening](stopping-relay-keeps-listening.md): A stopping relay could go on taking TCP connections
+- [stops-called-steering](stops-called-steering.md): A user's own stops were reported as steering
 - [stops-use-up-redraws](stops-use-up-redraws.md): Stopping an unnamed button now and then gets its words refused (open)
 - [stored-release-at-boot](stored-release-at-boot.md): A platform booted the release that had brought it down
 - [strangers-grow-a-relay](strangers-grow-a-relay.md): A stranger's TLS key updates grew a relay without bound
@@ -482,20 +544,24 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [tagged-calls-change-values](tagged-calls-change-values.md): Calls that are written as tags lost null and white space
 - [tags-that-keep-nothing-apart](tags-that-keep-nothing-apart.md): A tag with both a `const` and an `enum` let a union end a node
 - [template-drops-messages](template-drops-messages.md): The model never saw a second system message
+- [test-ends-an-answer](test-ends-an-answer.md): The node's test ended a user's answer, overwrote a cache, and missed long prompts
 - [three-requests-lose-the-quota](three-requests-lose-the-quota.md): Three requests at once lost an account's quota
 - [tiff-keeps-previews](tiff-keeps-previews.md): A TIFF or DNG kept its previews
 - [timed-out-retry-wins-draw](timed-out-retry-wins-draw.md): Through the proxy, a retry after a time-out won a draw
 - [timing-ties-an-account](timing-ties-an-account.md): Timing tied an account to a question
+- [tls-retire-after-activate](tls-retire-after-activate.md): Retiring a TLS authority right after activating the next failed questions
 - [tls-rotation-strands-old-nodes](tls-rotation-strands-old-nodes.md): A change of TLS authority cut off nodes of the first release
 - [tool-results-swap](tool-results-swap.md): Tool results out of order swap their facts
 - [tool-round-refused-by-outline](tool-round-refused-by-outline.md): Some templates refuse a plain round of tools
 - [tools-share-definitions](tools-share-definitions.md): A call was forced into another tool's schema
 - [topology-mixes-regions-hosts](topology-mixes-regions-hosts.md): `topology` put one region's machines on another's hosts
+- [touch-hides-a-mapped-write](touch-hides-a-mapped-write.md): A `touch` hid a write to the weights
 - [tree-size-reaches-the-operator](tree-size-reaches-the-operator.md): A phone's last tree size can reach the operator
 - [trial-counts-seats-that-will-leave](trial-counts-seats-that-will-leave.md): A trial made its release the fleet's, by seats that were about to leave it
 - [trial-never-ends-without-the-log](trial-never-ends-without-the-log.md): A release's trial never ended while the log was down
 - [trial-overtakes-complete-rollout](trial-overtakes-complete-rollout.md): A trial that overtook a complete rollout became the fleet's release
 - [trial-sends-absent-seat-back](trial-sends-absent-seat-back.md): A trial sent an absent seat back to an older release
+- [twice-replaced-log-returns-and-forks](twice-replaced-log-returns-and-forks.md): Replaced log machines that were themselves replacements forked the log
 - [twin-forgets-relayed-deposit](twin-forgets-relayed-deposit.md): Twin witnesses cosigned two branches if someone passed a deposit on
 - [twin-replicas-accept-twice](twin-replicas-accept-twice.md): Two replicas of one generation accepted tokens twice
 - [twin-witness](twin-witness.md): Two machines with one witness's key cosigned two branches
@@ -520,9 +586,11 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [unknown-bytes-reach-node](unknown-bytes-reach-node.md): `Ask` sent files of no known format, with their metadata
 - [unmarked-disk-joins-beside-empty-peer](unmarked-disk-joins-beside-empty-peer.md): An old disk joined among five while another replica was refilling
 - [unmeasured-adapter-passes](unmeasured-adapter-passes.md): llama.cpp's options could name a file that was not measured
+- [unnamed-chats-cannot-be-told-apart](unnamed-chats-cannot-be-told-apart.md): Unnamed chats give a seat more than its share, and some retries a free draw
 - [unreached-fleet-stays-green](unreached-fleet-stays-green.md): Gateways missed most seats, and the monitor stayed green
 - [unreadable-key-deleted](unreadable-key-deleted.md): A key file that could not be read at the start was deleted
 - [unsafe-reports-verified](unsafe-reports-verified.md): Three kinds of genuine but unsafe report were verified
+- [unsteady-fuzz-and-slow-shard](unsteady-fuzz-and-slow-shard.md): Fuzz tests timed out, and a test of a slow shard lost spends
 - [unstreamed-chat-keeps-slot](unstreamed-chat-keeps-slot.md): A chat with tools and `logprobs` keeps its slot while another answer streams
 - [up-marks-production-root](up-marks-production-root.md): A failed `up` marked a production trust root as development
 - [upgraded-rollback-repeated](upgraded-rollback-repeated.md): A rollback that was repeated after an upgrade went to the bad release
@@ -534,19 +602,24 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [victim-held-at-floor](victim-held-at-floor.md): An operator could hold a victim on a manifest at the floor
 - [views-on-one-host-hide-revocation](views-on-one-host-hide-revocation.md): One relay hid a revocation when two sources of views shared a host
 - [vite-7-dev-loses-worker](vite-7-dev-loses-worker.md): The npm package did not start under Vite 7's development server
+- [vllm-keeps-the-last-schema](vllm-keeps-the-last-schema.md): vLLM's last compiled schema confirmed a guess
 - [void-by-stale-manifest](void-by-stale-manifest.md): A shard voided by a stale manifest, and accepted tokens twice
 - [voteless-replica-says-ready](voteless-replica-says-ready.md): A ledger replica that could not vote said `ready`
 - [waiting-embeddings-block-chats](waiting-embeddings-block-chats.md): Embeddings that waited took every slot
 - [wav-tags-pass-as-sound](wav-tags-pass-as-sound.md): Tags after an unfinished WAV's samples went along as sound
+- [weak-evidence-passes](weak-evidence-passes.md): Weak hardware evidence passed
 - [white-ground-hides-writing](white-ground-hides-writing.md): A white ground hid white writing, and only PNG got one
+- [whole-jpeg-rejected](whole-jpeg-rejected.md): A whole progressive JPEG was rejected as cut short
 - [whole-logprobs-with-tools](whole-logprobs-with-tools.md): A chat with tools and `logprobs` was refused
 - [withdrawn-key-looks-like-an-outage](withdrawn-key-looks-like-an-outage.md): A JWT under a withdrawn key looks like an outage
 - [witness-clocks-leap](witness-clocks-leap.md): A leap of the witnesses' clocks outlasted its cure
 - [witness-clocks-stop-the-log](witness-clocks-stop-the-log.md): Witnesses' clocks that kept to the manual stopped the log
 - [witness-swap-stalls-log](witness-swap-stalls-log.md): Replacing a witness stops the log while two others are down
 - [witnesses-followed-only-at-restart](witnesses-followed-only-at-restart.md): A change of witnesses needed restarts
+- [woken-node-shows-expired-quote](woken-node-shows-expired-quote.md): A node that woke after an hour showed an expired quote
 - [word-list-grammar-refused](word-list-grammar-refused.md): A grammar that lists words is refused
 - [words-inside-a-template-draw-again](words-inside-a-template-draw-again.md): A user's words in the middle of an app's template marked no chat
 - [wrong-clock-replays-first-flight](wrong-clock-replays-first-flight.md): A wrong clock let a relay forward a copied first flight
+- [wrong-region-for-status-and-photos](wrong-region-for-status-and-photos.md): `Status`, `Refill` and an early photo used the first pool
 - [zero-outage-means-a-day](zero-outage-means-a-day.md): An outage limit of zero meant a day
 - [zone-cut-without-log](zone-cut-without-log.md): With a zone and the log cut off, questions wait for dead seats
