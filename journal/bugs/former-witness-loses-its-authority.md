@@ -1,6 +1,6 @@
 # Replacing a witness still stalled the log, with no restart
 
-**Found by** an independent test of [the fix for restarts](restart-forgets-former-witness.md), by a model. Script: `v4-witness-swap-still-stalls-log`.
+**Found by** an independent test of [the fix for restarts](restart-forgets-former-witness.md), by a model. Script: `witness-swap-still-stalls-log`.
 
 **How it showed.** Two witnesses were down when the old one left the folders. The leader refused its certificate, and 6 of 6 phones got `stale-log`.
 

@@ -1,6 +1,6 @@
 # Results in the role `function` were swapped
 
-**Found by** an independent test of an earlier fix, by a model. Script: `t5-function-results-swapped`.
+**Found by** an independent test of an earlier fix, by a model. Script: `function-results-swapped`.
 
 **How it showed.** In a chat that mixes OpenAI's two forms, the model read an age of 75 and a weight of 40, in 3 cases of 3.
 

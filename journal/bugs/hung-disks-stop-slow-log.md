@@ -1,6 +1,6 @@
 # A long hang stopped a log with slow clocks for good
 
-**Found by** an independent test, by a model. Script: `t4-hung-disks-stop-slow-log-for-good`. No release had it.
+**Found by** an independent test, by a model. Script: `hung-disks-stop-slow-log-for-good`. No release had it.
 
 **How it showed.** The replicas' clocks were 3 minutes slow, and their disks hung for 145 s. They then blamed the witnesses' clocks and published nothing, until 10 of 10 questions failed.
 

@@ -1,6 +1,6 @@
 # A restart voided a shard whose last vote was a repeated claim
 
-**Found by** an independent test, by a model. Script: `t4-repeated-claim-voids-shard`. No release had it.
+**Found by** an independent test, by a model. Script: `repeated-claim-voids-shard`. No release had it.
 
 **How it showed.** An issuer repeated a claim after a lost reply. The replicas then restarted on their own sound disks, and 100 of 100 unspent tokens were void.
 

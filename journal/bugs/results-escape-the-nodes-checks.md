@@ -1,6 +1,6 @@
 # A tool's results got round the bound on nesting, and spelled control tokens
 
-**Found by** an independent test of two earlier fixes, by a model. Scripts: `t5-joined-results-crash-node` and `t5-escaped-result-forges-a-turn`.
+**Found by** an independent test of two earlier fixes, by a model. Scripts: `joined-results-crash-node` and `escaped-result-forges-a-turn`.
 
 **How it showed.** With Gemma 4's first template, llama.cpp parses a result as JSON. 400 results of one call, each 200 deep, crashed it. A result that wrote `<` as `\u003c`, as Go's encoder does, made a second system turn.
 

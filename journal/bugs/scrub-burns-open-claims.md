@@ -1,6 +1,6 @@
 # A mended journal turned open claims into spends
 
-**Found by** an independent test, by a model. Script: `t4-scrub-burns-open-claims`. No release had it.
+**Found by** an independent test, by a model. Script: `scrub-burns-open-claims`. No release had it.
 
 **How it showed.** Some claims won one vote during a cut. That replica then mended a flipped bit. Up to 4 of 6 accounts got none of their quota, and `quota-exceeded`.
 

@@ -1,6 +1,6 @@
 # A whole progressive JPEG was rejected as cut short
 
-**Found by** an independent test of the check for cut photos, by a model. Script: `t5-whole-jpeg-rejected`.
+**Found by** an independent test of the check for cut photos, by a model. Script: `whole-jpeg-rejected`.
 
 **How it showed.** 2 of 36 kinds of JPEG from libjpeg were refused, which `dd575e06` answers: progressive ones with subsampled colour and restart markers.
 
