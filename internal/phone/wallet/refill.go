@@ -141,7 +141,8 @@ func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, ren
 	}
 	known, _ := device.ReadRefills(ctx, r.Storage) // the batch matters more than a sign of a restore
 	err = r.save(ctx, func(w *device.Wallet) {
-		if renewal || known.Restored { // the batch's note will end that sign of a restore
+		// The batch's note will end both signs of a restore, for every region.
+		if renewal || known.Restored || known.Failed && !r.renewedLately(known) {
 			doubt(w, m)
 		}
 		// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.

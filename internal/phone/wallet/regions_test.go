@@ -1,10 +1,14 @@
 package wallet
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"slices"
 	"testing"
 
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -35,4 +39,65 @@ func TestEachRegionHasItsOwnTokensReserveAndQuota(t *testing.T) {
 			t.Error("the reserve has not stayed with its region")
 		}
 	})
+}
+
+// restoredWithTwoRegions gives the phone tokens for two regions, in a storage of the app's own that then loses its stamp.
+// It returns the second region's Refiller.
+func restoredWithTwoRegions(p *phone) *Refiller {
+	ctx, abroad := p.t.Context(), p.Config
+	abroad.Home = pool.TagOf("us", "eu")
+	second := NewRefiller(abroad)
+	p.t.Cleanup(second.Close)
+	take := func(st *device.State) error {
+		Take(&st.Wallet, p.current(), p.Home) // so that Refill wants a batch
+		return nil
+	}
+	if err := errors.Join(p.Refill(ctx), second.Refill(ctx), p.Storage.Save("stamp", nil), device.Update(ctx, p.Storage, take)); err != nil {
+		p.t.Fatal(err)
+	}
+	return second
+}
+
+// renews reports whether a question gets a token that the wallet did not hold, once its region's newest has been refused.
+func renews(t *testing.T, r *Refiller) bool {
+	ctx := t.Context()
+	old := must(device.Read(ctx, r.Storage)).Wallet.Tokens
+	refused, taken := TakeNewest(&device.Wallet{Tokens: old}, r.Manifest(), r.Home)
+	if !taken {
+		t.Fatal("the region has no token")
+	}
+	if !r.MayRenew(ctx, refused) {
+		return false
+	}
+	got := must(r.Renew(ctx))
+	return !slices.ContainsFunc(old, func(held device.Token) bool { return bytes.Equal(held.Bytes, got.Bytes) })
+}
+
+func TestOneRegionsBatchDoesNotHideARestoreFromAnother(t *testing.T) {
+	run(t, func(p *phone) {
+		second := restoredWithTwoRegions(p)
+		before := len(p.visits)
+		if err := p.Refill(p.t.Context()); err != nil || len(p.visits) == before {
+			p.t.Fatalf("the first region bought nothing: %v", err)
+		}
+		if !renews(p.t, second) {
+			p.t.Error("the second region is left with the backup's tokens")
+		}
+		if renews(p.t, second) || renews(p.t, p.Refiller) {
+			p.t.Error("refusals bought a second batch in one day")
+		}
+	})
+}
+
+// journal/bugs/one-regions-batch-hides-a-restore.md says why this is left.
+func TestKnownIssueARestoredWalletIsRenewedInOnlyOneRegion(t *testing.T) {
+	renewed := false
+	run(t, func(p *phone) {
+		second := restoredWithTwoRegions(p)
+		if !renews(p.t, p.Refiller) {
+			p.t.Fatal("the first region was not renewed")
+		}
+		renewed = renews(p.t, second)
+	})
+	known.Issue(t, !renewed, "the second region's question ends with a token of the backup")
 }
