@@ -159,9 +159,6 @@ func (l *leader) picture(part plan.Part) *health.Picture { return part.Picture(l
 
 func (l *leader) limits(part plan.Part) plan.Limits {
 	drain := l.cfg.Controller.Drain.Or(timing.Drain)
-	if !l.firstRoot.Development() {
-		drain = max(drain, timing.Drain) // Installed phones hold their draws for that long.
-	}
 	return plan.Limits{
 		Floor: part.Pool.Floor(), Drain: drain,
 		Restart: l.cfg.Controller.Restart.Or(timing.Restart), Prove: l.cfg.Controller.Prove.Or(drain / 3),
