@@ -38,3 +38,7 @@ We narrowed the checker four times. A model whose first choice changes draws afr
 A second move may draw the dead seat that the first left. And a call of 6 s whose probes a sleep has broken may still say `offline`.
 
 **It has not yet passed 100,000 seeds in one run.** 40,000 passed, before the last few fixes. A run of 100,000 shared its cores, and timed out with no result.
+
+## Still failing
+
+Of 100,000 stories from seed 3,000,000 on `34cac731`, seven failed, and none has been traced. Seeds 3012280, 3024815, 3042563, 3094160 and 3099986 spent a redraw in a dead pool. With 3019204 and 3058235, a new chat failed beside a sound pool.

@@ -312,6 +312,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [one-host-keeps-questions-out](one-host-keeps-questions-out.md): One host left a relay 30 questions a second
 - [one-pause-blinds-the-hedge](one-pause-blinds-the-hedge.md): One pause made a phone wait 10 s on a silent relay
 - [one-pool-shuts-out-the-others](one-pool-shuts-out-the-others.md): One full or dead pool shut out the others
+- [one-regions-batch-hides-a-restore](one-regions-batch-hides-a-restore.md): One region's batch hid a restore from another region
 - [one-relay-hides-revocation](one-relay-hides-revocation.md): One relay could hide a revocation
 - [one-relay-hides-revocation-again](one-relay-hides-revocation-again.md): One relay hid a revocation from a wrong clock, or from a single source
 - [one-seat-fills-gateways-with-formers](one-seat-fills-gateways-with-formers.md): One hostile seat failed half of all questions
