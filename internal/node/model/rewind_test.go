@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -40,6 +41,23 @@ func TestNoRepeatEndsALlamaWithARecurrentState(t *testing.T) {
 	if got := mustTurn(t, e, 5, record("rash"), "a", "q"); got.reused < 600 {
 		t.Errorf("a later turn got %+v", got)
 	}
+}
+
+func TestKnownIssueAStopStringCostsARecurrentModelItsCache(t *testing.T) {
+	e := llama(t, "--model", tinymodel.WriteHybrid(t))
+	// The bias is for "a".
+	reusedAfter := func(number int, ending string) int {
+		body := chatOf(record("rash"), `"temperature":0,"logit_bias":{"324":100},`+ending)
+		if err := e.Answer(t.Context(), &node.Question{Method: "POST", Path: chat.Path, Body: []byte(body), Chat: secretOf(number)}, new(recorded)); err != nil && !errors.Is(err, errEmpty) { // the stop string is all that it says
+			t.Fatal(err)
+		}
+		return mustTurn(t, e, number, record("rash"), "a", "q").reused
+	}
+	if reused := reusedAfter(1, `"max_tokens":1`); reused < 600 {
+		t.Fatalf("with no stop string, the next turn reused %d tokens", reused)
+	}
+	reused := reusedAfter(2, `"max_tokens":500,"stop":"aaaa"`)
+	known.Issue(t, reused == 0, "after a stop string, the next turn reused %d tokens", reused)
 }
 
 func TestARepeatedPhotoEndsNoLlamaWithARecurrentState(t *testing.T) {

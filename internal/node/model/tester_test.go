@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -20,6 +21,9 @@ var knownAnswer = launch.Test{Questions: []launch.TestQuestion{{Ask: "A fruit?",
 
 // costlyQuestion takes a decoder 3 s more for each token, as a hard schema might.
 const costlyQuestion = "costly"
+
+// slowingQuestion becomes as costly only after its third token.
+const slowingQuestion = "slowing"
 
 // A decoder is a stand-in with eight slots, which writes every other answer at one speed. Users' answers have 40 tokens.
 type decoder struct {
@@ -56,7 +60,10 @@ func newDecoder(t *testing.T, tokenTime time.Duration) *decoder {
 		case strings.Contains(body, "?"):
 			tokens, text = 3, "An apple in Paris. "
 		}
-		for range tokens {
+		for i := range tokens {
+			if i == 2 && strings.Contains(body, slowingQuestion) {
+				extra = 3 * time.Second
+			}
 			if d.garbage.Load() {
 				text = "zzz"
 			}
@@ -211,6 +218,16 @@ func TestSlowQuestionsInEverySlotTakeNoSoundSeatOut(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownIssueQuestionsThatSlowDownTakeASoundSeatOut(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
+		d := newDecoder(t, 20*time.Millisecond)
+		d.serve(t, launch.Test{}, time.Hour)
+		wait := d.askMany(t, 8, slowingQuestion)
+		left := d.leavesWithin(3 * time.Minute)
+		known.Issue(t, left, "the seat left the draw: %v, and %d of 8 were answered", left, wait())
+	})
 }
 
 func TestSlowQuestionsThatKeepComingTakeNoSoundSeatOut(t *testing.T) {
