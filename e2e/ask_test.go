@@ -62,9 +62,11 @@ func TestAsk(t *testing.T) {
 		usual := time.Since(start)
 		for i := range 150 {
 			ctx, cancel := context.WithTimeout(t.Context(), rand.N(usual))
+			spy.run.Add(1)
 			command(ctx, p.args(fmt.Sprint("question ", i))...).Run()
 			cancel()
 			if i%10 == 9 {
+				spy.run.Add(1)
 				next := p.ask()
 				if next.Checkpoint.Size < last.Checkpoint.Size {
 					t.Fatalf("the phone went back from %+v to %+v", last, next)
@@ -72,10 +74,9 @@ func TestAsk(t *testing.T) {
 				last = next
 			}
 		}
-		for tok, uses := range spy.tokens() {
-			if uses > 1 {
-				t.Errorf("token %x left the phone %d times", tok, uses)
-			}
+		// One call may send its token again, if it hears nothing.
+		if reused := spy.reusedTokens(); reused != nil {
+			t.Errorf("the tokens %x each left the phone in two calls", reused)
 		}
 		client := must(blindlot.New(must(blindlot.LoadConfig(p.config)), blindlot.Options{Storage: must(blindlot.DirStorage(p.state))}))
 		defer client.Close()

@@ -2,15 +2,18 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/pem"
 	"io"
 	"log"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/keys"
@@ -37,7 +40,14 @@ type spy struct {
 	mu        sync.Mutex
 	lies      lies
 	questions map[[32]byte]int // by token
+	// A test that runs one process at a time raises run before each. firstRun is the one that first sent each token, and reused those that another sent too.
+	run      atomic.Int64
+	firstRun map[[32]byte]int64
+	reused   [][32]byte
 }
+
+// runKey gives a connection's run. A process sends nothing before its connection is accepted, so that holds even if it is killed.
+type runKey struct{}
 
 // lies replace the real relay's answers. Either may be nil.
 type lies struct {
@@ -46,7 +56,7 @@ type lies struct {
 }
 
 func newSpy(t *testing.T, f *fleet) *spy {
-	s := &spy{t: t, fleet: f, questions: map[[32]byte]int{}}
+	s := &spy{t: t, fleet: f, questions: map[[32]byte]int{}, firstRun: map[[32]byte]int64{}}
 	s.key = keyInUse(f, keys.Gateway)
 	relay, silent := must(url.Parse(f.root().Relays[0])), log.New(io.Discard, "", 0)
 	s.next = &httputil.ReverseProxy{
@@ -54,6 +64,9 @@ func newSpy(t *testing.T, f *fleet) *spy {
 	}
 	s.server = httptest.NewUnstartedServer(s)
 	s.server.Config.ErrorLog = silent
+	s.server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, runKey{}, s.run.Load())
+	}
 	s.server.StartTLS()
 	t.Cleanup(s.server.Close)
 	return s
@@ -73,6 +86,22 @@ func (s *spy) tokens() map[[32]byte]int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return maps.Clone(s.questions)
+}
+
+func (s *spy) note(token [32]byte, run int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.questions[token]++; s.questions[token] == 1 {
+		s.firstRun[token] = run
+	} else if s.firstRun[token] != run {
+		s.reused = append(s.reused, token)
+	}
+}
+
+func (s *spy) reusedTokens() [][32]byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reused
 }
 
 func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -99,9 +128,7 @@ func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			// Neither a part nor a bare resume lets a node open anything.
 		case head.Path != exchange.BundlePath: // counts what does not open, too
 			tok, _ := token.ParseAuthorization(head.Header.Get("authorization"))
-			s.mu.Lock()
-			s.questions[tok.Digest()]++
-			s.mu.Unlock()
+			s.note(tok.Digest(), r.Context().Value(runKey{}).(int64))
 		case lies.bundle != nil:
 			w.Header().Set("Content-Type", mode.ResponseType())
 			w.Write(must(must(opener.Response()).Append(nil, exchange.BundleReply(lies.bundle(must(replies.ParseSeat(content)))), true)))

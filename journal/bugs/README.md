@@ -189,6 +189,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [keep-floor-race](keep-floor-race.md): Two orders with `--keep-floor` took the fleet under its floor
 - [key-rotation-voids-kept-entries](key-rotation-voids-kept-entries.md): A rotation of the log's key voided the entries that witnesses keep
 - [key-set-outage-signs-out](key-set-outage-signs-out.md): An outage of the provider's keys signed good users out
+- [killed-phone-test-counts-resends](killed-phone-test-counts-resends.md): The test of a killed phone took a resend for a second use
 - [kotlin-timeout-crashes-app](kotlin-timeout-crashes-app.md): In Kotlin a timeout crashed the app
 - [kotlin-timeout-in-mid-answer-crashes-app](kotlin-timeout-in-mid-answer-crashes-app.md): A timeout in mid-answer could still crash a Kotlin app
 - [kotlin-timeout-waits-for-thread](kotlin-timeout-waits-for-thread.md): In Kotlin a timeout did not bound a call that waited for a thread
