@@ -27,3 +27,12 @@ The same machine then ran `4e9a8c19` and `dd575e06` in turn, three times each. N
 | Time stolen by the host in those runs | 0.3%, 2.5%, 3.3% | 0.2%, 12.5%, 3.4% |
 
 The total is unchanged within the noise. The second load keeps the machine nearly 80% busy. We did not keep its failures' codes, so we do not know how many were broken answers, or whether the stolen time alone explains the 6,349.
+
+`zone-loss.json` at `one_machine` ran three times on `dd575e06` and on `63075cc0`, in turn. No question failed in any run. These are its two rows on the wait for a first output, at p99 in ms.
+
+| | `dd575e06` | `63075cc0` |
+|---|---|---|
+| In the cut's first 10 s, at most 1,000 | 805, 548, 503 | **1,268**, 530, 590 |
+| Afterwards, at most 100 | 73, **360**, 67 | 62, **1,410**, 84 |
+
+So the old release passed twice, and the new code once. Its slowest chunk came 1.1 to 1.2 s late, against under 0.2 s. Neither difference has been traced.

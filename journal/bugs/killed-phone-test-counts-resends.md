@@ -8,4 +8,4 @@
 
 **Fix.** The test notes which process sent each token, and fails if two did.
 
-**Tests.** That test passes with the held message. It fails if the phone's folder is put back, so that a later call sends an old token.
+**Tests.** That test passes with the held message. It fails if the phone's old state is written back unnoticed, so that a later call sends an old token.
