@@ -44,7 +44,7 @@ We took every refusal that needs no knowledge of one deployment, but for those m
 | Field | nvtrust | Ours before | Now |
 |---|---|---|---|
 | Five certificates, their dates, the signature, the nonce | Checked | Checked | |
-| Firmware's digest | Compared if the report has one | The same | Demanded if the certificate has one |
+| Firmware's digest | Compared if the report has one | The same | Demanded of every device but a switch |
 | Revocation and holds | Asked online, with a nonce | From files, by monitors and approvers | **Differs:** good news counts until it expires |
 | Measurements, driver and VBIOS against reference values | Checked | Left to the guest's image | **Differs,** and is a known issue |
 

@@ -61,7 +61,8 @@ func TestRealCollateral(t *testing.T) {
 	}{
 		{"v4", "v4", "2025-07-01", nil},
 		{"v4", "v4", "2025-07-20", ErrExpired},
-		{"v4-no-collateral", "v4", "2025-07-01", ErrMissing},
+		{"v4-no-collateral", "v4", "2025-07-01", evidence.Debuggable},
+		{"v4", "v5-outdated", "2026-03-01", ErrMissing}, // Current tables, for another kind of platform.
 		{"v5-outdated", "v5-outdated", "2026-03-01", ErrOutOfDate},
 		{"v5-extended", "v5-extended", "2026-10-20", nil},
 	} {

@@ -10,11 +10,13 @@ import (
 	"crypto/elliptic"
 	"crypto/sha512"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/json"
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/evidence"
@@ -85,7 +87,9 @@ func Verify(root *ecdsa.PublicKey, e Evidence, now time.Time) (*Device, error) {
 	if !ok || key.Curve != elliptic.P384() || !ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(r.signature[:half]), new(big.Int).SetBytes(r.signature[half:])) {
 		return nil, fmt.Errorf("%w: the certificate's device did not sign the report", evidence.NotGenuine)
 	}
-	if !certifiesFirmware(chain[0], r.firmware) {
+	// Only a switch may name no firmware. It is known by its boot ROM's name, which NVIDIA signed.
+	excused := r.firmware == nil && strings.HasPrefix(chain[1].Subject.CommonName, "LS_10 ")
+	if !excused && !certifiesFirmware(chain[0], r.firmware) {
 		return nil, fmt.Errorf("%w: the report names other firmware than the device's boot ROM certified", evidence.NotGenuine)
 	}
 	return &Device{r.nonce, chain}, nil
@@ -95,17 +99,9 @@ func Verify(root *ecdsa.PublicKey, e Evidence, now time.Time) (*Device, error) {
 var diceExtensions = []asn1.ObjectIdentifier{{2, 23, 133, 5, 4, 1}, {2, 23, 133, 5, 4, 1, 1}}
 
 // certifiesFirmware looks for a digest as an octet string, since the two extensions nest it differently.
-// A switch has neither the extension nor a digest.
 func certifiesFirmware(c *x509.Certificate, digest []byte) bool {
 	field := append([]byte{asn1.TagOctetString, byte(len(digest))}, digest...)
-	var certified []byte
-	for _, e := range c.Extensions {
-		if slices.ContainsFunc(diceExtensions, e.Id.Equal) {
-			certified = append(certified, e.Value...)
-		}
-	}
-	if digest == nil {
-		return certified == nil
-	}
-	return bytes.Contains(certified, field)
+	return digest != nil && slices.ContainsFunc(c.Extensions, func(e pkix.Extension) bool {
+		return slices.ContainsFunc(diceExtensions, e.Id.Equal) && bytes.Contains(e.Value, field)
+	})
 }
