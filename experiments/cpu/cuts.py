@@ -37,6 +37,7 @@ def rounded(value: float | str | None) -> str:
 def show(report: dict) -> None:
     cpu, host, chunk = report["fabric_cpu_us_per_answer"], report["hosts"][0], report["added_chunk_ms"]
     print(report["results"], "broken promises", sum(report["promises"].values()))
+    print("errors", report["errors"], "interrupted", report["interrupted_answers"])
     print(*(f"{role} {rounded(cpu.get(role))}" for role in ROLES))
     print("rows", *(rounded(row.get("value")) + ("" if row["ok"] else "!") for row in report["rows"]))
     print("p50", rounded(report["added_first_ms"]["all"]["p50"]), "chunk", rounded(chunk["p50"]), rounded(chunk["p99"]))
