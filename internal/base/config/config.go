@@ -4,18 +4,15 @@
 package config
 
 import (
-	"bytes"
-	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
-	"time"
-	"unicode/utf16"
+
+	"larchmere.example/blindlot/internal/base/config/strict"
 )
 
 // A Path names a file or folder. Load resolves a relative one against the
@@ -23,28 +20,7 @@ import (
 type Path string
 
 // A Duration is written as a string with a unit, such as "10m" or "250ms".
-type Duration time.Duration
-
-// Or returns d, or fallback if d was left out.
-func (d Duration) Or(fallback time.Duration) time.Duration {
-	if d == 0 {
-		return fallback
-	}
-	return time.Duration(d)
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) error {
-	v, err := time.ParseDuration(string(text))
-	if err != nil || v < 0 {
-		return fmt.Errorf("%q is not a duration such as \"10m\" or \"250ms\"", text)
-	}
-	*d = Duration(v)
-	return nil
-}
+type Duration = strict.Duration
 
 // Load reads the file at path into the struct that v points to, resolves its
 // Path fields, and calls its Validate method if it has one.
@@ -57,53 +33,15 @@ func Load(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return decode(path, dir, data, v)
+	return strict.Decode(path, data, v, func() { resolve(reflect.ValueOf(v), dir) })
 }
 
 // Decode is Load for bytes in memory. Errors begin with name, and Path fields
 // stay as they were written.
-func Decode(name string, data []byte, v any) error { return decode(name, "", data, v) }
-
-func decode(name, dir string, data []byte, v any) error {
-	data, err := Text(data)
-	if err == nil {
-		err = check(data, reflect.TypeOf(v))
-	}
-	if err == nil {
-		err = json.Unmarshal(data, v)
-	}
-	if err == nil && dir != "" {
-		resolve(reflect.ValueOf(v), dir)
-	}
-	if validator, ok := v.(interface{ Validate() error }); ok && err == nil {
-		err = validator.Validate()
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	return nil
-}
+func Decode(name string, data []byte, v any) error { return strict.Decode(name, data, v) }
 
 // Text returns a text file's content as UTF-8 with no byte order mark.
-func Text(data []byte) ([]byte, error) {
-	var order binary.ByteOrder
-	switch {
-	case bytes.HasPrefix(data, []byte{0xff, 0xfe}):
-		order = binary.LittleEndian
-	case bytes.HasPrefix(data, []byte{0xfe, 0xff}):
-		order = binary.BigEndian
-	default:
-		return bytes.TrimPrefix(data, []byte("\ufeff")), nil
-	}
-	if len(data)%2 != 0 {
-		return nil, errors.New("the UTF-16 text ends in half a character")
-	}
-	units := make([]uint16, len(data)/2-1)
-	for i := range units {
-		units[i] = order.Uint16(data[2+2*i:])
-	}
-	return []byte(string(utf16.Decode(units))), nil
-}
+func Text(data []byte) ([]byte, error) { return strict.Text(data) }
 
 func resolve(v reflect.Value, dir string) {
 	switch v.Kind() {

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/strict"
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -46,9 +46,9 @@ func parseConfig(name string, data []byte) (*Config, error) {
 		trustroot.Root
 		AccountToken string          `json:"account_token"`
 		Regions      []string        `json:"regions"`
-		Linger       config.Duration `json:"linger"`
+		Linger       strict.Duration `json:"linger"`
 	}
-	if err := config.Decode(name, data, &file); err != nil {
+	if err := strict.Decode(name, data, &file); err != nil {
 		return nil, call.Wrap(call.InvalidConfig, err)
 	}
 	var known []string

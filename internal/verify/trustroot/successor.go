@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/strict"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -18,7 +18,7 @@ func (r *Root) Next(s *manifest.Successor) (*Root, error) {
 		return nil, fmt.Errorf("the successor of trust root %d has %d of the %d signatures that it needs", r.Version, n, r.RootThreshold)
 	}
 	next := new(Root)
-	if err := config.Decode("the next trust root", s.Root, next); err != nil {
+	if err := strict.Decode("the next trust root", s.Root, next); err != nil {
 		// The app team signed it, so it is meant for a later version of this program.
 		return nil, problem.New(problem.UpdateApp, "%v", err)
 	}

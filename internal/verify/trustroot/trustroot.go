@@ -7,10 +7,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"os"
 	"slices"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/strict"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -49,10 +50,10 @@ type Root struct {
 	// Shifts lets the first pool have them. Apps that would misjudge that pool do not know this key, and so ask to be updated.
 	Shifts bool `json:"shifts,omitempty"`
 	// MaxManifestAge is 10 minutes if left out.
-	MaxManifestAge config.Duration `json:"max_manifest_age,omitempty"`
+	MaxManifestAge strict.Duration `json:"max_manifest_age,omitempty"`
 	// MinKeyLifetime is how long a gateway or token key must stay the one in
 	// use. It is an hour if left out.
-	MinKeyLifetime config.Duration `json:"min_key_lifetime,omitempty"`
+	MinKeyLifetime strict.Duration `json:"min_key_lifetime,omitempty"`
 
 	// Relays and Issuers are https URLs.
 	Relays  []string `json:"relays"`
@@ -81,9 +82,13 @@ func Load(path string) (*Root, error) {
 		Root
 		AccountToken string          `json:"account_token"`
 		Regions      []string        `json:"regions"`
-		Linger       config.Duration `json:"linger"`
+		Linger       strict.Duration `json:"linger"`
 	}
-	if err := config.Load(path, &file); err != nil {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = strict.Decode(path, data, &file)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &file.Root, nil

@@ -1,0 +1,79 @@
+// Package strict decodes JSON that people edit. It is the part of package config that a phone needs, and reads no file.
+package strict
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+	"unicode/utf16"
+)
+
+// A Duration is written as a string with a unit, such as "10m" or "250ms".
+type Duration time.Duration
+
+// Or returns d, or fallback if d was left out.
+func (d Duration) Or(fallback time.Duration) time.Duration {
+	if d == 0 {
+		return fallback
+	}
+	return time.Duration(d)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	v, err := time.ParseDuration(string(text))
+	if err != nil || v < 0 {
+		return fmt.Errorf("%q is not a duration such as \"10m\" or \"250ms\"", text)
+	}
+	*d = Duration(v)
+	return nil
+}
+
+// Decode fills the struct that v points to, runs any adjustments, and calls its Validate method if it has one. Errors begin with name.
+func Decode(name string, data []byte, v any, adjustments ...func()) error {
+	data, err := Text(data)
+	if err == nil {
+		err = check(data, reflect.TypeOf(v))
+	}
+	if err == nil {
+		err = json.Unmarshal(data, v)
+	}
+	for _, adjust := range adjustments {
+		adjust()
+	}
+	if validator, ok := v.(interface{ Validate() error }); ok && err == nil {
+		err = validator.Validate()
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+// Text returns a text file's content as UTF-8 with no byte order mark.
+func Text(data []byte) ([]byte, error) {
+	var order binary.ByteOrder
+	switch {
+	case bytes.HasPrefix(data, []byte{0xff, 0xfe}):
+		order = binary.LittleEndian
+	case bytes.HasPrefix(data, []byte{0xfe, 0xff}):
+		order = binary.BigEndian
+	default:
+		return bytes.TrimPrefix(data, []byte("\ufeff")), nil
+	}
+	if len(data)%2 != 0 {
+		return nil, errors.New("the UTF-16 text ends in half a character")
+	}
+	units := make([]uint16, len(data)/2-1)
+	for i := range units {
+		units[i] = order.Uint16(data[2+2*i:])
+	}
+	return []byte(string(utf16.Decode(units))), nil
+}
