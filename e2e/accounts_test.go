@@ -32,7 +32,10 @@ func TestTwoDevicesShareAnAccountsWholeQuota(t *testing.T) {
 	takeTurn(t)
 	const quota = 50
 	f := startFleet(t, 2, func(top *topology.Topology) { top.DailyQuota = quota })
-	jwt := must(must(f.Accounts()).Mint("ada", time.Now().Add(time.Hour)))
+	// The account is that of device.json, which must not have paid for the questions by which up finds the fleet ready.
+	var device map[string]any
+	ok(t, config.Load(f.Device(), &device))
+	jwt := device["account_token"].(string)
 	day, answered := time.Now().UTC().Day(), 0
 	first, second := f.deviceOf(jwt), f.deviceOf(jwt)
 	ask := func(device *blindlot.Client, most int) {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -182,7 +183,14 @@ func (c *Cluster) tryRegion(ctx context.Context, region string, enough int64) er
 	if err != nil {
 		return err
 	}
-	client, err := blindlot.New(cfg, blindlot.Options{Storage: blindlot.MemoryStorage()})
+	opts := blindlot.Options{Storage: blindlot.MemoryStorage()}
+	// A new account spares the quota of the one in device.json. Only a folder that signs its own accounts can make one.
+	if accounts, err := c.opts.Folder.Accounts(); err == nil && c.opts.Topology.Accounts == nil {
+		opts.AccountToken = func(context.Context) (string, error) {
+			return accounts.Mint("up-"+rand.Text(), time.Now().Add(time.Hour))
+		}
+	}
+	client, err := blindlot.New(cfg, opts)
 	if err != nil {
 		return err
 	}
