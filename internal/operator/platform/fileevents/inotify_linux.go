@@ -32,7 +32,7 @@ type inode struct {
 	// renames are those of all its names.
 	renames atomic.Uint64
 	// entries count how often each watched name in a folder came or went.
-	entries map[string]*atomic.Uint64
+	entries map[entryKey]*atomic.Uint64
 }
 
 var shared = sync.OnceValue(func() *instance {
@@ -60,11 +60,12 @@ func Add(path string) *Watch {
 	w := &Watch{inode: &file.inodeCounts}
 	for _, step := range stepsOf(path) {
 		// Only the folder hears which of a file's hard links was renamed. Without its watch, the rename of any counts.
-		folder, name := in.add(filepath.Dir(step), entryChanges), entryKey(filepath.Base(step))
+		folder := in.add(filepath.Dir(step), entryChanges)
 		if folder == nil {
 			w.names = append(w.names, &file.renames)
 			continue
 		}
+		name := keyIn(os.DirFS(filepath.Dir(step)), filepath.Base(step))
 		if folder.entries[name] == nil {
 			folder.entries[name] = new(atomic.Uint64)
 		}
@@ -96,7 +97,7 @@ func (in *instance) add(path string, kinds uint32) *inode {
 		return nil
 	}
 	if in.watches[int32(id)] == nil {
-		in.watches[int32(id)] = &inode{entries: map[string]*atomic.Uint64{}}
+		in.watches[int32(id)] = &inode{entries: map[entryKey]*atomic.Uint64{}}
 		in.watches[int32(id)].complete.Store(IsLocal(path))
 	}
 	return in.watches[int32(id)]
@@ -156,8 +157,10 @@ func (in *instance) count(event unix.InotifyEvent, name string) {
 		delete(in.watches, event.Wd)
 	case event.Mask&entryChanges != 0:
 		w.writes.Add(1)
-		if entry := w.entries[entryKey(name)]; entry != nil {
-			entry.Add(1)
+		for _, key := range []entryKey{{name: name}, anyCaseOf(name)} {
+			if entry := w.entries[key]; entry != nil {
+				entry.Add(1)
+			}
 		}
 	case name != "": // A folder also hears what happens to the files in it, which have watches of their own.
 	case event.Mask&ownWrites != 0:
@@ -166,6 +169,3 @@ func (in *instance) count(event unix.InotifyEvent, name string) {
 		w.renames.Add(1)
 	}
 }
-
-// entryKey ignores case, since some folders do.
-func entryKey(name string) string { return strings.ToLower(name) }
