@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -47,7 +49,11 @@ func (s *server) rewinds(ctx context.Context) (bool, error) {
 
 // An extent says how many tokens a slot or one of its checkpoints may hold: any number up to one bound, or exactly another.
 // A photo counts as its mark in the prompt, which shifts two prompts with the same photos alike.
-type extent struct{ prompt, upTo, exactly int }
+type extent struct {
+	prompt, upTo, exactly int
+	// uncounted says that the slot's latest request was answering the prompt, and ended without the server's count of tokens.
+	uncounted bool
+}
 
 func (e extent) covers(tokens int) bool { return tokens <= e.upTo || tokens == e.exactly }
 
@@ -60,12 +66,37 @@ func (s *server) extentOf(ctx context.Context, r *chat.Request) (extent, error) 
 		return extent{}, err
 	}
 	tokens, err := tokenize(ctx, s, prompt, true)
-	return extent{prompt: len(tokens), upTo: len(tokens) + *r.MaxTokens}, err
+	return extent{prompt: len(tokens), upTo: len(tokens) + *r.MaxTokens, uncounted: true}, err
 }
 
 // note narrows the extent by an event of the answer. The server may write on after the node has ended an answer, so only its own count is final.
 func (e *extent) note(event *chat.Completion) {
 	if event.Usage != nil && len(event.Choices) == 0 {
-		e.upTo, e.exactly = e.prompt, e.prompt+event.Usage.CompletionTokens-1 // The server never reads the last token that it writes.
+		e.count(event.Usage.CompletionTokens)
+	}
+}
+
+func (e *extent) count(written int) {
+	*e = extent{prompt: e.prompt, upTo: e.prompt, exactly: e.prompt + written - 1} // The server never reads the last token that it writes.
+}
+
+// recount narrows the extent of a slot whose answer the node has ended, once the server has stopped writing there.
+// If the server does not say how far it got, the extent stays wide.
+func (s *server) recount(ctx context.Context, slot int, e *extent) {
+	for began := time.Now(); time.Since(began) < s.stall; {
+		var slots []struct {
+			Busy   bool `json:"is_processing"`
+			Latest [1]struct {
+				Written int `json:"n_decoded"`
+			} `json:"next_token"`
+		}
+		if s.fetch(ctx, "/slots", nil, &slots) != nil || slot >= len(slots) || slots[slot].Latest[0].Written == 0 {
+			return
+		}
+		if !slots[slot].Busy {
+			e.count(slots[slot].Latest[0].Written)
+			return
+		}
+		_ = sleep.For(ctx, 50*time.Millisecond) // The next request fails if ctx has ended.
 	}
 }

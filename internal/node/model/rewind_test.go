@@ -2,11 +2,12 @@ package model
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -43,8 +44,8 @@ func TestNoRepeatEndsALlamaWithARecurrentState(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAStopStringCostsARecurrentModelItsCache(t *testing.T) {
-	e := llama(t, "--model", tinymodel.WriteHybrid(t))
+func TestAStopStringCostsARecurrentModelNoCache(t *testing.T) {
+	e := llama(t, "--model", tinymodel.WriteHybrid(t), "--no-slots")
 	// The bias is for "a".
 	reusedAfter := func(number int, ending string) int {
 		body := chatOf(record("rash"), `"temperature":0,"logit_bias":{"324":100},`+ending)
@@ -56,8 +57,35 @@ func TestKnownIssueAStopStringCostsARecurrentModelItsCache(t *testing.T) {
 	if reused := reusedAfter(1, `"max_tokens":1`); reused < 600 {
 		t.Fatalf("with no stop string, the next turn reused %d tokens", reused)
 	}
-	reused := reusedAfter(2, `"max_tokens":500,"stop":"aaaa"`)
-	known.Issue(t, reused == 0, "after a stop string, the next turn reused %d tokens", reused)
+	if reused := reusedAfter(2, `"max_tokens":500,"stop":"aaaa"`); reused < 600 {
+		t.Errorf("after a stop string, the next turn reused %d tokens", reused)
+	}
+}
+
+// The server writes on after a stop string. This sends back all that its slot then holds, which a saved copy shows.
+func TestNoRepeatOfAStoppedAnswerEndsALlamaWithARecurrentState(t *testing.T) {
+	e := llama(t, "--model", tinymodel.WriteHybrid(t))
+	for number := 1; number <= 3; number++ {
+		ask := func(body string) hearing {
+			a := new(recorded)
+			if err := e.Answer(t.Context(), &node.Question{Method: "POST", Path: chat.Path, Body: []byte(body), Chat: secretOf(number)}, a); err != nil {
+				t.Fatalf("%s: %v", body, err)
+			}
+			return hear(t, a.Bytes())
+		}
+		prompt := ask(chatOf("q", `"grammar":"root ::= \"b\" \"a\"*","temperature":0,"logit_bias":{"324":100,"325":100},"stop":"aa"`)).usage.PromptTokens
+		var held struct {
+			Tokens int `json:"n_saved"`
+		}
+		slot := e.slots.slots[len(e.slots.slots)-1].id
+		if err := e.server.fetch(t.Context(), fmt.Sprintf("/slots/%d?action=save", slot), []byte(`{"filename":"copy"}`), &held); err != nil {
+			t.Fatal(err)
+		}
+		again := ask(`{"max_tokens":1,"messages":[{"role":"user","content":"q"},{"role":"assistant","content":"b` + strings.Repeat("a", held.Tokens-prompt-1) + `"}]}`)
+		if again.usage.PromptTokens != held.Tokens {
+			t.Errorf("the slot held %d tokens, and the repeat had %d", held.Tokens, again.usage.PromptTokens)
+		}
+	}
 }
 
 func TestARepeatedPhotoEndsNoLlamaWithARecurrentState(t *testing.T) {

@@ -183,6 +183,10 @@ func (t *slotTable) vacate(ctx context.Context, s *slot, size int64) func() {
 // handOver leaves a slot either to the given chat, with what there is for it to reuse, or to none. It saves the chat that was there.
 // If it has taken the chat from a file, it returns what that held.
 func (t *slotTable) handOver(ctx context.Context, s *slot, owner salt, public bool) (contents, error) {
+	if s.extent.uncounted && s.current(t.idle) {
+		t.server.recount(ctx, s.id, &s.extent)
+	}
+	s.extent.uncounted = false // The server's count will be of another request.
 	former, cleared := s.tenancy, s.cleared
 	s.cleared = false
 	if former.current(t.idle) && former.owner == owner {

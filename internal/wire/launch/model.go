@@ -82,6 +82,9 @@ func (m *Model) Servers() []*Model {
 		if !m.Cache.Off && server.Option("--slot-save-path") == "" {
 			server.Args = append(server.Args, "--slot-save-path", ".")
 		}
+		if !m.Cache.Off && slices.Contains(server.Args, "--no-slots") { // The node, which alone can ask, needs their counts of tokens.
+			server.Args = append(server.Args, "--slots")
+		}
 	}
 	return all
 }
