@@ -59,15 +59,20 @@ func (e *Engine) run(ctx context.Context, j *job) error {
 	}
 }
 
-// try puts a job to the server once. If the server crashes under it, try returns the job's final error.
-func (e *Engine) try(ctx context.Context, j *job) error {
-	if j.shape.medium != vectorMedium { // which takes no slot for long
-		var err error
-		if j.place, err = e.spare.enter(ctx, e.server.stall, e.tester.holdsBack); err != nil {
-			return err
-		}
-		defer e.spare.leave(j.place)
+// try waits for a slot, and sends a job there.
+func (e *Engine) try(ctx context.Context, j *job) (err error) {
+	if j.shape.medium == vectorMedium { // which takes no slot for long
+		return e.send(ctx, j)
 	}
+	if j.place, err = e.spare.enter(ctx, e.server.stall, e.tester.holdsBack); err != nil {
+		return err
+	}
+	defer e.spare.leave(j.place)
+	return e.spare.use(ctx, j.place, e.tester.starved, func(ctx context.Context) error { return e.send(ctx, j) })
+}
+
+// send puts a job to the server once. If the server crashes under it, send returns the job's final error.
+func (e *Engine) send(ctx context.Context, j *job) error {
 	e.intake.enter(j)
 	err := j.try(ctx)
 	j.endedAt = time.Now()

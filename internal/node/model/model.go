@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
@@ -62,8 +63,11 @@ func dialer(socket string) dialFunc {
 	}
 }
 
-// connect takes the server to have as many slots as the node has for it, unless the server says otherwise.
+// connect takes the server to have as many slots as the node has for it, unless the server or its arguments say otherwise.
 func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc) (*Engine, error) {
+	if ofVLLM, err := strconv.Atoi(config.Option("--max-num-seqs")); err == nil {
+		slots = ofVLLM
+	}
 	e := &Engine{maxTokens: config.TokenLimit(), easels: newEasels(), spare: spareSlot{slots: slots, tokenTime: config.Test.TokenTime()}}
 	e.server.stall = config.StallTime()
 	e.server.transport = &http.Transport{

@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -146,6 +147,7 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 			ctx = prefilled(ctx)
 			end.nesting.text.exceeds(terms.begun)
 		}
+		withheld := &withheldReply{reply: out, ownsSlot: func() bool { return e.spare.owns(j.place) }}
 		err := e.complete(ctx, owner, *r, func(event *chat.Completion) error {
 			if hasTokens(event) {
 				e.progressed(j)
@@ -155,8 +157,13 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 			if err := calls.rewrite(event); err != nil {
 				return err
 			}
-			return end.take(event, out)
+			return end.take(event, withheld)
 		})
+		if errors.Is(context.Cause(ctx), errRecalled) {
+			j.firstToken = 0
+			return errRecalled
+		}
+		err = cmp.Or(withheld.release(end), err)
 		if err == nil && end.usage != nil {
 			e.tester.noteRead(min(j.shape.text, end.usage.PromptTokens*len(padding)))
 		}

@@ -2,13 +2,19 @@ package model
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
-// A spareSlot keeps the server's last slot for the node's test while no open answer keeps the release's rate. Those answers may be
-// costly questions on a sound server, and only a test beside them can tell. At other times users get every slot.
+// A spareSlot keeps the server's last slot at hand for the node's test. Slow answers may be costly questions on a sound server,
+// and only a test beside them can tell. Any answer may become slow, so that slot is only lent, and only while some open answer keeps
+// the release's rate. The borrower's output is withheld until it is whole or another answer has ended. So if the test needs the slot,
+// the borrower can begin again later, and its phone sees only a wait.
 type spareSlot struct {
 	// slots is how many questions the server works on at once. With under two, none is kept.
 	slots     int
@@ -23,9 +29,21 @@ type spareSlot struct {
 // A place is one question's claim to a slot.
 type place struct {
 	granted chan struct{}
+	tenure  tenure
 	// last is when its latest token came, and onTime when one last came within tokenTime of the one before.
 	last, onTime time.Time
 }
+
+// A tenure says how a place holds its slot. Only a lent one changes.
+type tenure int
+
+const (
+	owned tenure = iota
+	lent
+	recalled
+)
+
+var errRecalled = errors.New("the node's test needs the slot")
 
 // enter waits until a question may go to the server, and returns a place that the caller must leave. It gives up after patience, or once questions are held back.
 func (s *spareSlot) enter(ctx context.Context, patience time.Duration, heldBack func() bool) (_ *place, err error) {
@@ -52,6 +70,58 @@ func (s *spareSlot) enter(ctx context.Context, patience time.Duration, heldBack 
 	return nil, err
 }
 
+// use calls answer in a place's slot. If the slot is lent and the test is starved, answer's context ends with errRecalled.
+// An answer that returns that error is called again in the next slot to come free.
+func (s *spareSlot) use(ctx context.Context, p *place, starved func() bool, answer func(context.Context) error) error {
+	for {
+		loan, end := context.WithCancelCause(ctx)
+		var lender sync.WaitGroup
+		lender.Go(func() {
+			for !s.owns(p) && sleep.For(loan, testPause) == nil {
+				if starved() && s.recall(p) {
+					end(errRecalled)
+				}
+			}
+		})
+		err := answer(loan)
+		end(nil)
+		if lender.Wait(); !errors.Is(err, errRecalled) {
+			return err
+		}
+		select {
+		case <-s.requeue(p):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *spareSlot) owns(p *place) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return p.tenure == owned
+}
+
+func (s *spareSlot) recall(p *place) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.tenure == lent {
+		p.tenure = recalled
+	}
+	return p.tenure == recalled
+}
+
+// requeue frees a place's slot, and makes it the first to wait for another.
+func (s *spareSlot) requeue(p *place) (granted <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.remove(p)
+	*p = place{granted: make(chan struct{})}
+	s.waiting = slices.Insert(s.waiting, 0, p)
+	s.grant()
+	return p.granted
+}
+
 // noteToken notes that a place's answer has had a token.
 func (s *spareSlot) noteToken(p *place) {
 	s.mu.Lock()
@@ -67,15 +137,57 @@ func (s *spareSlot) noteToken(p *place) {
 func (s *spareSlot) leave(p *place) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.remove(p)
+	s.grant()
+}
+
+func (s *spareSlot) remove(p *place) {
 	same := func(other *place) bool { return other == p }
 	s.open, s.waiting = slices.DeleteFunc(s.open, same), slices.DeleteFunc(s.waiting, same)
-	s.grant()
+	for _, other := range s.open {
+		if other.tenure == lent && len(s.open) < s.slots {
+			other.tenure = owned
+		}
+	}
 }
 
 func (s *spareSlot) grant() {
 	keepsRate := func(p *place) bool { return time.Since(p.onTime) <= s.tokenTime }
-	for len(s.waiting) > 0 && (s.slots < 2 || len(s.open) < s.slots-1 || slices.ContainsFunc(s.open, keepsRate)) {
-		close(s.waiting[0].granted)
-		s.open, s.waiting = append(s.open, s.waiting[0]), s.waiting[1:]
+	for len(s.waiting) > 0 {
+		next := s.waiting[0]
+		switch free := s.slots - len(s.open); {
+		case s.slots < 2 || free > 1:
+		case free == 1 && slices.ContainsFunc(s.open, keepsRate):
+			next.tenure = lent
+		default:
+			return
+		}
+		close(next.granted)
+		s.open, s.waiting = append(s.open, next), s.waiting[1:]
 	}
+}
+
+// A withheldReply passes nothing on before its answer owns its slot, or is released.
+type withheldReply struct {
+	reply
+	ownsSlot func() bool
+	held     []chat.Choice
+}
+
+func (r *withheldReply) add(choice chat.Choice, e *ending) error {
+	if r.held = append(r.held, choice); !r.ownsSlot() {
+		return nil
+	}
+	return r.release(e)
+}
+
+func (r *withheldReply) release(e *ending) error {
+	held := r.held
+	r.held = nil
+	for _, choice := range held {
+		if err := r.reply.add(choice, e); err != nil {
+			return err
+		}
+	}
+	return nil
 }

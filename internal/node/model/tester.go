@@ -157,6 +157,9 @@ func (t *tester) stuckFor(d time.Duration) bool {
 	return t.unproven.olderThan(d) && !t.users.progress.worked.within(d) && !t.server.progress.keptRate.within(d)
 }
 
+// starved reports whether a test has waited for so long that it must have a slot now, or questions will be held back.
+func (t *tester) starved() bool { return t.stuckFor(t.config.FirstTokenTime() / 2) }
+
 // holdsBack reports whether users' questions must stay away from the server.
 func (t *tester) holdsBack() bool { return t.failing.Load() || t.stuckFor(t.config.FirstTokenTime()) }
 

@@ -12,7 +12,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/testkit/known"
+	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -220,14 +220,59 @@ func TestSlowQuestionsInEverySlotTakeNoSoundSeatOut(t *testing.T) {
 	}
 }
 
-func TestKnownIssueQuestionsThatSlowDownTakeASoundSeatOut(t *testing.T) {
-	known.Simulate(t, func(t *testing.T) {
-		d := newDecoder(t, 20*time.Millisecond)
-		d.serve(t, launch.Test{}, time.Hour)
-		wait := d.askMany(t, 8, slowingQuestion)
-		left := d.leavesWithin(3 * time.Minute)
-		known.Issue(t, left, "the seat left the draw: %v, and %d of 8 were answered", left, wait())
-	})
+func TestQuestionsThatSlowDownTakeNoSoundSeatOut(t *testing.T) {
+	for _, test := range []launch.Test{{}, knownAnswer, {MinTokensPerSecond: 20}} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDecoder(t, 20*time.Millisecond)
+			d.serve(t, test, time.Hour)
+			var phones sync.WaitGroup
+			defer phones.Wait()
+			for range 8 {
+				phones.Go(func() {
+					if a, err := put(t, d.Engine, askPath, slowingQuestion); err != nil || a.String() != strings.Repeat("word ", 40) {
+						t.Errorf("an answer is %q: %v", a, err)
+					}
+				})
+			}
+			if d.leavesWithin(5*time.Minute) || d.Health().FailedTests > 0 {
+				t.Errorf("under %+v they count against the seat: %+v", test, d.Health())
+			}
+		})
+	}
+}
+
+func TestAFullServerThatSlowsDownOrHangsLeavesTheDraw(t *testing.T) {
+	for tokenTime, want := range map[time.Duration]int{3 * time.Second: 8, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDecoder(t, 20*time.Millisecond)
+			d.serve(t, launch.Test{}, time.Hour)
+			wait := d.askMany(t, 8, "q")
+			time.Sleep(110 * time.Millisecond)
+			if d.tokenTime.Store(int64(tokenTime)); !d.leavesWithin(58 * time.Second) {
+				t.Errorf("at %v a token it stayed", tokenTime)
+			}
+			if answered := wait(); answered != want {
+				t.Errorf("at %v a token, %d were answered", tokenTime, answered)
+			}
+		})
+	}
+}
+
+func TestTheLastSlotIsLentOnlyUntilAnotherAnswerEnds(t *testing.T) {
+	s := spareSlot{slots: 2, tokenTime: time.Hour}
+	first, _ := s.enter(t.Context(), time.Hour, nil)
+	s.noteToken(first)
+	s.noteToken(first)
+	second, _ := s.enter(t.Context(), time.Hour, nil)
+	phone := new(recorded)
+	out := withheldReply{reply: &textReply{out: phone}, ownsSlot: func() bool { return s.owns(second) }}
+	if out.add(chat.Choice{Delta: &chat.Output{Content: new("a")}}, nil); phone.Len() > 0 || s.recall(first) {
+		t.Fatalf("the borrower's phone has %q, or the other slot was recalled", phone)
+	}
+	s.leave(first)
+	if out.add(chat.Choice{Delta: &chat.Output{Content: new("b")}}, nil); phone.String() != "ab" || s.recall(second) {
+		t.Errorf("the borrower's phone has %q, or its slot was still recalled", phone)
+	}
 }
 
 func TestSlowQuestionsThatKeepComingTakeNoSoundSeatOut(t *testing.T) {
