@@ -66,7 +66,7 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 // bind gives a request its grammar, if it has one, once its messages are as the server will get them.
 // It returns the reader of the answer's reasoning, or nil if that is left to the server.
 func (d *llamaDialect) bind(ctx context.Context, s *server, r *chat.Request, t *terms) (thoughts *thoughtReader, _ error) {
-	b, parts, reasoning := t.binding, d.partsThoughts && !t.serverBindsCalls, schema.Row()
+	b, parts, reasoning := t.binding, d.readsVerbatim(t), schema.Row()
 	if d.thoughts != nil && (b != nil || parts) {
 		prompt, err := d.thoughts.promptEnd(ctx, s, r)
 		if err != nil {
@@ -89,56 +89,4 @@ func (d *llamaDialect) bind(ctx context.Context, s *server, r *chat.Request, t *
 		r.Grammar = b.grammar.Root(schema.Row(reasoning, b.answer))
 	}
 	return thoughts, nil
-}
-
-// learnForms finds how the model writes reasoning and calls. It keeps each form only if the server, made to write a sample, hands over just the text that is due.
-func (d *llamaDialect) learnForms(ctx context.Context, s *server) (err error) {
-	repeats := func(ctx context.Context, fields, sample string) (bool, error) {
-		var r chat.Request
-		var said strings.Builder
-		err := chat.Decode([]byte(`{"stream":true,"temperature":0,"max_tokens":512,"messages":[`+hello+`]`+fields+`}`), &r)
-		written := sample
-		if err == nil && d.thoughts != nil {
-			var prompt string
-			prompt, err = render(ctx, s, r.Encode())
-			written = d.thoughts.sample(prompt) + sample
-		}
-		if r.Grammar = schema.NewGrammar().Root(schema.Literal(written)); err == nil {
-			err = s.complete(ctx, r, func(event *chat.Completion) error {
-				said.WriteString(output(event).Text())
-				return nil
-			})
-		}
-		if ctx.Value(unpartedKey{}) != nil {
-			sample = written
-		}
-		return err == nil && said.String() == sample, err
-	}
-	withNote := strings.Replace(trialTools, `"properties":{}`, `"properties":{},"x-required":["%s"]`, 1)
-	if d.toolTemplate.ShowsNotes, err = (renderer{server: s}).shows(ctx, `{"messages":[`+hello+`],`+withNote+`}`); err != nil {
-		return err
-	}
-	if d.toolTemplate.WritesJSON, err = writesJSON(ctx, s); err != nil {
-		return err
-	}
-	var works bool
-	if d.thoughts, err = learnThoughts(ctx, s); d.thoughts != nil {
-		if works, err = repeats(ctx, "", "{}"); !works {
-			d.thoughts = nil
-		} else if d.thoughts.areSimple() {
-			d.partsThoughts, err = repeats(unparted(ctx), "", "{}")
-		}
-	}
-	if err != nil && !declined(err) {
-		return err
-	}
-	if d.calls, err = learnCallForm(ctx, s); d.calls != nil && err == nil {
-		if works, err = repeats(ctx, `,"tool_choice":"none",`+trialTools, d.calls.sample()); !works {
-			d.calls = nil
-		}
-	}
-	if declined(err) {
-		return nil
-	}
-	return err
 }

@@ -54,12 +54,12 @@ type speaker struct {
 	texts []string
 }
 
-func speakerOf(t *testing.T, template string, texts []string) speaker {
+func speakerOf(t *testing.T, template string, texts []string, args ...string) speaker {
 	texts = slices.Compact(slices.Sorted(slices.Values(texts)))
 	model, _ := tinymodel.Write(t, texts...)
 	file := filepath.Join(t.TempDir(), "chat.jinja")
 	os.WriteFile(file, []byte(template), 0o600)
-	return speaker{llama(t, "--model", model, "--chat-template-file", file), texts}
+	return speaker{llama(t, append(args, "--model", model, "--chat-template-file", file)...), texts}
 }
 
 // means returns the answer of a model that wants to say any one of some texts, and then to stop.

@@ -23,7 +23,10 @@ import (
 const joiner = "\u2060"
 
 // An escaper keeps text from being read as control tokens, by putting a joiner into the spelling of each. The zero one knows only barred spellings.
-type escaper struct{ spellings *strings.Replacer }
+type escaper struct {
+	tokens    []string
+	spellings *strings.Replacer
+}
 
 var (
 	// barred matches the spelling that most models give their control tokens, and that is hardly ever anything else.
@@ -112,7 +115,7 @@ func newEscaper(spellings []string) escaper {
 			pairs = append(pairs, spelling, spelling[:size]+joiner+spelling[size:])
 		}
 	}
-	return escaper{strings.NewReplacer(pairs...)}
+	return escaper{spellings, strings.NewReplacer(pairs...)}
 }
 
 // controlTokensIn spells tokens, and returns those that the text is read as only when control tokens are looked for.

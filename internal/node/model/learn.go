@@ -29,7 +29,7 @@ func learnDialect(ctx context.Context, s *server, model listedModel, want launch
 		}
 		prompts, err = learnRenderer(ctx, s)
 		if d.llama = (&llamaDialect{vocabulary: model.Meta.Vocabulary}); err == nil && chats {
-			err = cmp.Or(d.llama.learnForms(ctx, s), d.llama.learnResults(ctx, s))
+			err = cmp.Or(d.llama.learnForms(ctx, s, d.escaper.tokens), d.llama.learnResults(ctx, s))
 		}
 	case launch.VLLM:
 		d.vLLM = true

@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot/internal/node/model/schema"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -21,12 +22,22 @@ type llamaDialect struct {
 	// thoughts is nil if the server parts no reasoning from an answer, and calls if only the server can read the model's calls.
 	thoughts *thoughtMarks
 	calls    *callForm
-	// partsThoughts says that the node can part reasoning from an answer by itself.
-	partsThoughts bool
+	// verbatim is set if the node knows all that stands around the reasoning.
+	verbatim *verbatim
 	// parsesResults says that the server parses a tool's result that is JSON, for the template to print again.
 	parsesResults bool
 	toolTemplate  schema.Template
 }
+
+// heed takes over the server's budget for reasoning, which only its chat endpoint applies.
+func (d *llamaDialect) heed(config *launch.Model) {
+	if budget, err := strconv.Atoi(config.Option("--reasoning-budget")); err == nil && d.verbatim != nil {
+		d.verbatim.budget = budget
+	}
+}
+
+// readsVerbatim reports whether the node can read all of an answer with no help from the server.
+func (d *llamaDialect) readsVerbatim(t *terms) bool { return d.verbatim != nil && !t.serverBindsCalls }
 
 // declined reports whether the server has answered a request with an error.
 func declined(err error) bool { return errors.Is(err, faultError) || errors.Is(err, problem.Rejected) }

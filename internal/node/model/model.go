@@ -103,9 +103,7 @@ func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc
 		return nil, err
 	}
 	if d := e.dialect.llama; d != nil {
-		if format := config.Option("--reasoning-format"); format == "none" || format == "deepseek-legacy" {
-			d.partsThoughts = false // the release wants the marks in the text
-		}
+		d.heed(config)
 		if e.spare.slots, err = e.server.countSlots(ctx); err != nil {
 			return nil, fmt.Errorf("the model server lists its models, but %w", err)
 		}

@@ -133,9 +133,9 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 			if thoughts, err = d.bind(ctx, &e.server, r, terms); err != nil {
 				return err
 			}
-		}
-		if thoughts != nil {
-			ctx = unparted(ctx)
+			if d.readsVerbatim(terms) {
+				ctx = d.verbatim.in(ctx)
+			}
 		}
 		var calls *callReader
 		if b := terms.binding; b != nil && b.form != nil {

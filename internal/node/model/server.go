@@ -71,11 +71,12 @@ type call struct {
 	resp     *http.Response
 	stretch  stretch
 	stopper  stopper
+	parse    func(event []byte) (*chat.Completion, error)
 }
 
 // call returns a successful response's call, which the caller must end. A nil body makes a GET.
 func (s *server) call(ctx context.Context, path string, body []byte) (*call, error) {
-	c := &call{server: s}
+	c := &call{server: s, parse: chat.ParseCompletion}
 	s.open.Add(1)
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.watchdog = time.AfterFunc(s.stall, func() { c.cancel(faultStalled) })
@@ -186,15 +187,11 @@ type streamed struct {
 	ReturnProgress  bool   `json:"return_progress"`
 	TimingsPerToken bool   `json:"timings_per_token,omitzero"`
 	Probabilities   int    `json:"n_probs,omitzero"`
-	ReasoningFormat string `json:"reasoning_format,omitzero"`
 	GrammarType     string `json:"grammar_type,omitzero"`
 }
 
 // forLlama has llama.cpp stream each token as the model wrote it, and returns the stop strings, which are left to the node.
 func (s *streamed) forLlama(ctx context.Context) (stops []string) {
-	if ctx.Value(unpartedKey{}) != nil {
-		s.ReasoningFormat = "none"
-	}
 	if ctx.Value(prefilledKey{}) != nil {
 		s.GrammarType = "tool_calls" // which it calls all grammars of its own
 	}
@@ -273,7 +270,13 @@ func (s *server) completeOnce(ctx context.Context, at placement, r chat.Request,
 	if s.isLlama {
 		stops = request.forLlama(ctx)
 	}
-	c, err := s.call(ctx, chat.Path, chat.Encode(request, r.Size(), options...))
+	var c *call
+	var err error
+	if v, ok := ctx.Value(verbatimKey{}).(*verbatim); ok {
+		c, err = v.call(ctx, s, request)
+	} else {
+		c, err = s.call(ctx, chat.Path, chat.Encode(request, r.Size(), options...))
+	}
 	if err != nil {
 		return err
 	}
@@ -329,7 +332,7 @@ func (c *call) readAnswer(each func(*chat.Completion) error) error {
 
 // event passes on one event, and reports whether it ends the answer.
 func (c *call) event(data []byte, each func(*chat.Completion) error) (last bool, err error) {
-	event, err := chat.ParseCompletion(data)
+	event, err := c.parse(data)
 	if err == nil && event.Failed() && tooLong.Match(data) { // vLLM counts a photo's tokens only once the stream has begun
 		return false, errContextExceeded
 	}

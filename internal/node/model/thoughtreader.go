@@ -1,21 +1,10 @@
 package model
 
 import (
-	"context"
 	"strings"
 
 	"larchmere.example/blindlot/internal/wire/chat"
 )
-
-// While llama.cpp parts reasoning from an answer, it drops any ending that might have begun a mark, such as the answer "<",
-// and the log probabilities of those tokens and of the marks. So where the node knows the marks, it asks for the text unparted.
-
-type unpartedKey struct{}
-
-// unparted returns a context in which llama.cpp leaves a model's reasoning, with its marks, in the text.
-func unparted(ctx context.Context) context.Context {
-	return context.WithValue(ctx, unpartedKey{}, true)
-}
 
 // areSimple reports whether nothing but one mark and white space stands between reasoning and answer.
 // Other models put marks around an answer too, which only the server knows.

@@ -110,12 +110,20 @@ func (m *thoughtMarks) opening(prompt string) (_ string, may bool) {
 	}
 }
 
-// sample returns some reasoning that may follow a prompt.
-func (m *thoughtMarks) sample(prompt string) string {
-	if opening, may := m.opening(prompt); may {
-		return opening + "a" + m.after
+// emptyIn returns the marks with which a request's answer may reason about nothing, and makes the model prefer the closing mark's own tokens.
+// llama.cpp forces those on reasoning that is over the release's budget, and aborts if a grammar forbids them there.
+func (m *thoughtMarks) emptyIn(ctx context.Context, s *server, r *chat.Request) (string, error) {
+	prompt, err := render(ctx, s, r.Encode())
+	opening, may := m.opening(prompt)
+	if err != nil || !may {
+		return "", err
 	}
-	return ""
+	closer, err := tokenize(ctx, s, strings.TrimSpace(m.after), true)
+	r.LogitBias = chat.Biases{}
+	for _, token := range closer {
+		r.LogitBias[token] = 100
+	}
+	return opening + strings.TrimLeft(m.after, " \n"), err
 }
 
 // overlap returns the length of the longest start of next that a text ends with.

@@ -3,6 +3,7 @@ package model
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A hearing is all that an app makes of an answer.
@@ -117,14 +120,52 @@ func TestAnAnswerIsWhatLlamasModelWrote(t *testing.T) {
 	}
 }
 
-// This is expected to fail. Under such a template llama.cpp trims an answer's start, also when it parts nothing, and has no option against that.
-func TestKnownIssueAnAnswerLosesItsFirstIndentation(t *testing.T) {
+func TestAnAnswerKeepsItsFirstIndentation(t *testing.T) {
 	const text = "    return x"
-	got, err := speakerOf(t, templateWith(jsonCall, ""), []string{text}).means(t, `"n":1`, text)
-	if err == nil && got.Text() == strings.TrimSpace(text) {
-		t.Skip("expected to fail, and did: the answer has no indentation")
+	template := templateWith(jsonCall, `{{ '<think>\n\n</think>\n\n' if enable_thinking is false }}`)
+	for _, format := range []string{"deepseek", "none"} {
+		s := speakerOf(t, template, []string{text}, "--reasoning-format", format)
+		for _, fields := range []string{`"n":1`, `"reasoning_effort":"none"`, strictTool("{}")} {
+			for _, messages := range []string{hello, begunWith("def f(x):")} {
+				if got, err := s.meansAfter(t, messages, fields, text); err != nil || got.Text() != text {
+					t.Errorf("after %s, with %s and the format %s: got %q, %v", messages, fields, format, got.Text(), err)
+				}
+			}
+		}
 	}
-	t.Errorf("the known issue is gone: got %q, %v", got.Text(), err)
+}
+
+func TestWhiteSpaceThatEndsAMarkIsNoPartOfTheAnswer(t *testing.T) {
+	const text = "\n\n  Yes"
+	if got, err := speakerOf(t, templateWith(jsonCall, `{{ '<think></think>' if enable_thinking is false }}`), []string{text}).means(t, `"reasoning_effort":"none"`, text); got.Text() != "  Yes" {
+		t.Errorf("got %q, %v", got.Text(), err)
+	}
+}
+
+func TestARenderedChatIsAnsweredAsTheChatIs(t *testing.T) {
+	_, projector := tinymodel.Write(t)
+	template := templateWith(jsonCall, `{{ '<think>\n' }}{{ '\n</think>\n\n' if enable_thinking is false }}`)
+	s := speakerOf(t, template, []string{"<think>", "</think>"}, "--mmproj", projector, "--reasoning-budget", "3")
+	const fields = `"temperature":0,"max_tokens":8,"logprobs":true,"logit_bias":{"324":100}` // The bias is for "a".
+	v := s.dialect.llama.verbatim
+	for _, body := range []string{chatOf("q", fields), withPhoto([]byte(aPhoto()), fields), chatOf("q", fields+`,"reasoning_effort":"none"`)} {
+		var heard [2]hearing
+		for i, way := range []*verbatim{nil, v} {
+			s.dialect.llama.verbatim = way
+			a, err := put(t, s.Engine, chat.Path, body)
+			if err != nil || v == nil {
+				t.Fatal("the node does not know the marks, or: ", err)
+			}
+			heard[i] = hear(t, a.Bytes())
+			heard[i].tokens = heard[i].tokens[:1] // The chat endpoint leaves out the marks'.
+		}
+		if want, got := fmt.Sprintf("%+v", heard[0]), fmt.Sprintf("%+v", heard[1]); got != want || heard[0].text == "" {
+			t.Errorf("%.200s:\n got %s\nwant %s", body, got, want)
+		}
+	}
+	if _, err := put(t, s.Engine, askPath, strings.Repeat("word ", 5000)); !errors.Is(err, problem.Rejected) {
+		t.Errorf("more than the context gave %v", err)
+	}
 }
 
 // vLLM holds text back while the request has a stop string, and sends each token's probability at once.
@@ -180,5 +221,27 @@ func TestStopsAndReasoningDoNotDependOnWhereTokensEnd(t *testing.T) {
 		if got := read(stop, strings.Split(text, "")); got != want {
 			t.Fatalf("seed %d: %q up to %q gave %q, want %q", seed, text, stop, got, want)
 		}
+	}
+}
+
+// llama.cpp aborts if a grammar forbids the mark with which it ends reasoning that is over the budget.
+func TestANodeStartsUnderASmallBudgetForReasoning(t *testing.T) {
+	for _, budget := range []string{"0", "3"} {
+		s := speakerOf(t, templateWith(jsonCall, `{{ '<think>\n' }}`), []string{"<think>", "</think>", "{}"}, "--reasoning-budget", budget)
+		if s.dialect.llama.verbatim == nil || s.dialect.llama.thoughts == nil || s.dialect.llama.calls == nil {
+			t.Errorf("with a budget of %s, the node has learned %+v", budget, s.dialect.llama)
+		}
+	}
+}
+
+func TestAMarkThatIsAControlTokenPartsReasoningFromTheAnswer(t *testing.T) {
+	s := speakerOf(t, strings.ReplaceAll(templateWith(jsonCall, `{{ '<think>\n' }}`), "</think>", "<unk>"), nil)
+	// The biases are for "Z", the mark, "Y" and the end.
+	a, err := put(t, s.Engine, chat.Path, chatOf("q", `"temperature":0,"repeat_penalty":10,"logit_bias":{"317":100,"0":90,"316":80,"2":60}`))
+	if err != nil || s.dialect.llama.verbatim == nil {
+		t.Fatal("the node does not know the marks, or: ", err)
+	}
+	if got := hear(t, a.Bytes()); got.thought != "Z" || got.text != "Y" {
+		t.Errorf("got %+v", got)
 	}
 }

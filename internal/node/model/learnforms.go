@@ -1,0 +1,90 @@
+package model
+
+import (
+	"context"
+	"strings"
+
+	"larchmere.example/blindlot/internal/node/model/schema"
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+// learnForms finds how the model writes reasoning and calls. It keeps each form only if the server, made to write a sample, hands over just the text that is due.
+func (d *llamaDialect) learnForms(ctx context.Context, s *server, controlTokens []string) (err error) {
+	withNote := strings.Replace(trialTools, `"properties":{}`, `"properties":{},"x-required":["%s"]`, 1)
+	if d.toolTemplate.ShowsNotes, err = (renderer{server: s}).shows(ctx, `{"messages":[`+hello+`],`+withNote+`}`); err != nil {
+		return err
+	}
+	if d.toolTemplate.WritesJSON, err = writesJSON(ctx, s); err != nil {
+		return err
+	}
+	t := trial{server: s}
+	t.marks, err = learnThoughts(ctx, s)
+	if t.note(err); t.marks != nil {
+		switch t.write(ctx, "", "{}") {
+		case withoutThought:
+			d.thoughts = t.marks
+		case withThought: // as the release has asked, or since the server does not know the marks
+		case altered:
+			t.marks = nil
+		}
+	}
+	calls, err := learnCallForm(ctx, s)
+	sample := "{}"
+	if t.note(err); calls != nil && t.write(ctx, `,"tool_choice":"none",`+trialTools, calls.sample()) != altered {
+		d.calls, sample = calls, calls.sample()
+	}
+	if t.marks != nil && t.marks.areSimple() {
+		if v := newVerbatim(t.marks, d.calls, controlTokens); t.write(v.in(ctx), "", sample) != altered {
+			d.verbatim = v
+		}
+	}
+	return t.err
+}
+
+// A trial makes the model write samples.
+type trial struct {
+	server *server
+	marks  *thoughtMarks
+	// err is the first failure, other than the server's refusal of a sample.
+	err error
+}
+
+// A rendition is what the server has made of a sample.
+type rendition int
+
+const (
+	altered rendition = iota
+	withoutThought
+	withThought
+)
+
+func (t *trial) note(err error) {
+	if t.err == nil && !declined(err) {
+		t.err = err
+	}
+}
+
+// write has the model end its reasoning, if it may reason, and write a sample in a chat with some further fields.
+func (t *trial) write(ctx context.Context, fields, sample string) rendition {
+	var r chat.Request
+	var thought string
+	var said strings.Builder
+	err := chat.Decode([]byte(`{"stream":true,"temperature":0,"max_tokens":512,"messages":[`+hello+`]`+fields+`}`), &r)
+	if err == nil && t.marks != nil {
+		thought, err = t.marks.emptyIn(ctx, t.server, &r)
+	}
+	if r.Grammar = schema.NewGrammar().Root(schema.Literal(thought + sample)); err == nil {
+		err = t.server.complete(ctx, r, func(event *chat.Completion) error {
+			said.WriteString(output(event).Text())
+			return nil
+		})
+	}
+	switch t.note(err); {
+	case err == nil && said.String() == sample && (thought == "" || ctx.Value(verbatimKey{}) == nil):
+		return withoutThought
+	case err == nil && strings.TrimSpace(said.String()) == strings.TrimSpace(thought+sample):
+		return withThought
+	default:
+		return altered
+	}
+}
