@@ -15,7 +15,7 @@ import (
 // A binding is the grammar of one request's answer.
 type binding struct {
 	grammar *schema.Grammar
-	// answer matches what follows the model's reasoning.
+	// answer matches what follows the model's reasoning. If it is empty, the model is free.
 	answer string
 	// form and tools are set if the node reads the calls itself.
 	form  *callForm
@@ -43,9 +43,11 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 	case format != nil:
 		b.answer = b.grammar.Value(chat.Schema(`{"type":"object"}`))
 	case !mayCall(r):
-	// With no mark, only a call that is required can be told from words that happen to be JSON.
-	case d.calls != nil && (d.calls.mark != "" || t.mustCall):
-		b.form, b.tools = d.calls, map[chat.Name]schema.Parameters{}
+	// A call that begins with its tool's name can be told from words only if it is required.
+	case d.calls != nil && (d.calls.open != "" || t.mustCall):
+		if b.form, b.tools = d.calls, map[chat.Name]schema.Parameters{}; !t.mustCall {
+			b.form = b.form.amongWords()
+		}
 		for _, tool := range r.Tools {
 			b.tools[tool.Function.Name] = b.grammar.Parameters(tool.Function.Parameters).Or(b.tools[tool.Function.Name])
 		}
@@ -57,7 +59,7 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 	for i := range r.Tools {
 		r.Tools[i].Function.Parameters = show(r.Tools[i].Function.Parameters)
 	}
-	if r.ResponseFormat, r.StructuredOutputs = nil, nil; b.answer != "" {
+	if r.ResponseFormat, r.StructuredOutputs = nil, nil; b.answer != "" || b.form != nil {
 		t.binding = b
 	}
 	return nil
@@ -85,7 +87,7 @@ func (d *llamaDialect) bind(ctx context.Context, s *server, r *chat.Request, t *
 			reasoning = b.grammar.Through(strings.TrimSpace(d.thoughts.after), reasoning, false)
 		}
 	}
-	if b != nil {
+	if b != nil && b.answer != "" {
 		r.Grammar = b.grammar.Root(schema.Row(reasoning, b.answer))
 	}
 	return thoughts, nil

@@ -254,10 +254,7 @@ func TestTheNodeReadsCallsInEachTemplatesForm(t *testing.T) {
 		keyedCall:  `<tool_call>f<arg_key>dose</arg_key><arg_value>5e-05</arg_value><arg_key>note</arg_key><arg_value> a</arg_value></tool_call>`,
 	} {
 		text := "<think>\nWhy?\n</think>\n\n" + call + "\n" + call
-		mention := "I need no <tool_call> for this, and no [TOOL_CALLS] either."
-		if template != bareCall { // where a brace is the server's own sign of a call
-			mention += " I would write <tool_call>{...}</tool_call>."
-		}
+		mention := "I need no <tool_call> for this, and no [TOOL_CALLS] either. I would write <tool_call>{...}</tool_call>."
 		s := speakerOf(t, templateWith(template, ""), []string{text, mention})
 		if got, err := s.means(t, strings.Replace(strictTool("{}"), `"f"`, `"fetch"`, 1), mention); err != nil || got.Text() != mention || got.ToolCalls != nil {
 			t.Errorf("beside %s, words came as %+v: %v", call, got, err)
@@ -265,6 +262,22 @@ func TestTheNodeReadsCallsInEachTemplatesForm(t *testing.T) {
 		got, err := s.means(t, strictTool(`{"properties":{"dose":{"type":"number"},"note":{"type":"string"}}}`)+`,"tool_choice":"required"`, text)
 		if err != nil || argumentsOf(got) != arguments+arguments || got.Text() != "" || !strings.Contains(got.Thought(), "Why?") {
 			t.Errorf("%s came as %+v: %v", text, got, err)
+		}
+	}
+}
+
+func TestBareCallsAreToldFromWordsWithBraces(t *testing.T) {
+	const arguments = `{"dose":5e-05,"unit":"mg\/ml"}`
+	const call = `{"name": "f", "parameters": ` + arguments + `}`
+	words := []string{"Use f{a} now.", `{"dose": 5}`, `{"name": "f"}`, "I would send " + call + " if you agree.", "The sign is {"}
+	s := speakerOf(t, templateWith(bareCall, ""), append(words, call, "Sure. "+call))
+	for _, text := range s.texts {
+		want, wantArguments := text, ""
+		if !slices.Contains(words, text) {
+			want, wantArguments = strings.TrimSpace(strings.TrimSuffix(text, call)), compact(arguments)
+		}
+		if got, err := s.means(t, strictTool(`{"type":"object"}`), text); err != nil || got.Text() != want || argumentsOf(got) != wantArguments {
+			t.Errorf("%s came as %q and %s: %v", text, got.Text(), argumentsOf(got), err)
 		}
 	}
 }

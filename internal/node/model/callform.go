@@ -20,6 +20,8 @@ type callForm struct {
 	open, named, between, close string
 	// mark is the start of open that, with one of the leads, tells a call from words. Some templates have none.
 	mark string
+	// bare says that the mark is only the bracket with which the call's JSON begins.
+	bare bool
 	// tags is nil if the arguments are one JSON object.
 	tags *schema.Tags
 }
@@ -127,6 +129,9 @@ func (f *callForm) sample() string {
 
 // grammar matches an answer that may have words, and then calls some tools.
 func (f *callForm) grammar(g *schema.Grammar, tools map[chat.Name]schema.Parameters, t *terms) string {
+	if f.bare {
+		return ""
+	}
 	var calls []string
 	for _, name := range slices.Sorted(maps.Keys(tools)) {
 		if f.tags != nil {
@@ -153,11 +158,15 @@ func (f *callForm) afterMark() string { return strings.TrimLeft(f.open[len(f.mar
 
 // leads returns what can follow the mark in a call, less its white space. A model that writes anything else there only speaks of the mark.
 func (f *callForm) leads(tools map[chat.Name]schema.Parameters) (leads []string) {
-	if rest := f.afterMark(); rest != "" {
+	if rest := f.afterMark(); rest != "" && !f.bare {
 		return []string{withoutSpace(rest)}
 	}
 	for _, name := range slices.Sorted(maps.Keys(tools)) {
-		leads = append(leads, string(name))
+		lead := string(name)
+		if f.bare {
+			lead = withoutSpace(f.afterMark() + lead + f.named)
+		}
+		leads = append(leads, lead)
 	}
 	return leads
 }

@@ -20,6 +20,10 @@ type callReader struct {
 	out   chat.Output
 	err   error
 
+	// spoke says that the answer has had words, and guess is set while it may or may not go on with bare calls.
+	spoke bool
+	guess *guess
+
 	stage callStage
 	calls int // that have been named
 	// name is that of the latest call, until it has been passed on.
@@ -50,7 +54,10 @@ func (f *callForm) reader(tools map[chat.Name]schema.Parameters) *callReader {
 // read takes the next piece of text, and returns what is now known to be words or pieces of calls.
 func (c *callReader) read(text string) (chat.Output, error) {
 	c.unread, c.out = c.unread+text, chat.Output{}
-	for c.err == nil && c.step() {
+	if c.guess != nil {
+		c.guess.text.WriteString(text)
+	}
+	for c.err == nil && c.step() || c.holdGuess() {
 		continue
 	}
 	return c.out, c.err
@@ -62,19 +69,21 @@ func (c *callReader) rewrite(event *chat.Completion) error {
 		return nil
 	}
 	choice, said, reason := &event.Choices[0], output(event), finishReason(event)
-	out, err := c.read(said.Text())
-	switch {
-	case err != nil:
+	if _, err := c.read(said.Text()); err != nil {
 		return err
+	}
+	if reason != "" {
+		c.settleGuess()
+	}
+	switch {
 	case reason == "stop" && !c.whole():
 		return errBrokenCall
 	case reason == "stop" && c.calls > 0:
 		choice.FinishReason = new("tool_calls")
 	case reason != "" && c.stage == inWords && c.unread != "": // which might have begun a call
 		c.say(len(c.unread))
-		out = c.out
 	}
-	said.Content, said.ToolCalls = out.Content, out.ToolCalls
+	said.Content, said.ToolCalls = c.out.Content, c.out.ToolCalls
 	choice.Delta, choice.Message = &said, nil
 	return nil
 }
@@ -137,7 +146,10 @@ func (c *callReader) lead() bool {
 	for _, lead := range c.form.leads(c.tools) {
 		_, does, may := c.sees(c.form.mark + lead)
 		if c.form.mark == "" || does {
-			c.stage = inCall
+			if c.stage = inCall; c.form.bare && c.spoke {
+				c.guess = &guess{given: c.given}
+				c.guess.text.WriteString(c.unread)
+			}
 			return c.then(c.expect(c.form.open, c.toolName))
 		}
 		undecided = undecided || may
@@ -151,6 +163,7 @@ func (c *callReader) lead() bool {
 // say passes on the start of unread as words.
 func (c *callReader) say(length int) {
 	given := min(c.given, length)
+	c.spoke = c.spoke || length > 0
 	if words := c.take(length)[given:]; words != "" {
 		c.out.Content = new(c.out.Text() + words)
 	}

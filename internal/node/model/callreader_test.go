@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 var (
 	jsonForm   = &callForm{mark: "<c>", open: `<c>{"name": "`, named: `", "arguments": `, close: "}</c>", between: `}</c><c>{"name": "`}
+	bareForm   = (&callForm{open: `{"name": "`, named: `", "parameters": `, close: "}", between: `}{"name": "`}).amongWords()
 	taggedForm = &callForm{
 		mark: "<c>", open: "<c><f=", named: ">\n", close: "</f></c>", between: "</f></c><c><f=",
 		tags: &schema.Tags{BeforeName: "<p=", AfterName: ">\n", AfterValue: "\n</p>", Words: map[string]string{"None": "null"}},
@@ -61,6 +63,27 @@ func TestCallsAreReadAlikeInPiecesOfAnySize(t *testing.T) {
 	}
 }
 
+func TestABareCallAfterWordsMustEndTheAnswer(t *testing.T) {
+	const call, read = `{"name": "f", "parameters": {"a": 1}}`, `|f{"a": 1}`
+	for text, want := range map[string]string{
+		"\n" + call:                               "|tool_calls" + read,
+		"Sure. " + call + "\n" + call + "\n":      "Sure.|tool_calls" + read + read,
+		"Like " + call + ", so: " + call:          "Like " + call + ", so:|tool_calls" + read,
+		"Like " + call + call + ".":               "",
+		"Like " + call + `{"name": "g"}`:          "",
+		"Like " + call[:32]:                       "",
+		`Like {"name": "f", "parameters": {...}}`: "",
+		`Like {"name": "f", "parameters": 1}`:     "",
+		`{"name": "Ann", "parameters": {}}`:       "",
+	} {
+		for size := 1; size <= len(text); size++ {
+			if got, err := readCalls(bareForm, "", text, "stop", size); got != cmp.Or(want, text+"|stop") {
+				t.Fatalf("%q, %d at a time, came as %q: %v", text, size, got, err)
+			}
+		}
+	}
+}
+
 func TestAValueBetweenTagsIsWhatTheModelWrote(t *testing.T) {
 	const text, optional = `{"type":"string"}`, `{"anyOf":[{"type":"string"},{"type":"null"}]}`
 	for _, c := range [][3]string{
@@ -102,8 +125,9 @@ func TestArgumentsBetweenTagsKeepTheirNamesAndTheirMembersTypes(t *testing.T) {
 func FuzzCallReader(f *testing.F) {
 	f.Add("a <c><f=f>\n<p=v>\n1\n</p><p=w>\n x</p></f></c><c><f=ff></f></c>")
 	f.Add(`a <c>{"name": "f", "arguments": {"a":[1]}}</c>`)
+	f.Add(`a {"name": "f", "parameters": {"a":[1]}}{"name": "ff", "parameters": {}} b`)
 	f.Fuzz(func(t *testing.T, text string) {
-		for _, form := range []*callForm{jsonForm, taggedForm} {
+		for _, form := range []*callForm{jsonForm, bareForm, taggedForm} {
 			const parameters = `{"properties":{"w":{"type":"string"}}}`
 			whole, _ := readCalls(form, parameters, text, "stop", len(text))
 			if inPieces, _ := readCalls(form, parameters, text, "stop", 1); inPieces != whole {
