@@ -16,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"larchmere.example/blindlot/internal/node/model/schema"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/schematest"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -310,13 +311,30 @@ func TestAGrammarLeavesAModelItsReasoning(t *testing.T) {
 	}
 }
 
-// This is expected to fail: with a template whose calls only llama.cpp can read, no schema lets its grammar allow this escape.
-// It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
-func TestKnownIssueLlamasOwnGrammarForbidsAnEscapedSlash(t *testing.T) {
-	const call = `<tool_call>{"name": "f", "arguments": {"unit":"mg\/ml"}, "id": "a"}</tool_call>`
+func TestLlamasOwnGrammarAllowsAnEscapedSlash(t *testing.T) {
+	const arguments = `{"unit":"mg\/ml","all":[{"a":"\/\"\\\u00e9"},"\/",[],{}]}`
+	const call = `<tool_call>{"name": "f", "arguments": ` + arguments + `, "id": "a"}</tool_call>`
 	got, err := speakerOf(t, templateWith(callWithID, ""), []string{call}).means(t, strictTool(`{"type":"object"}`)+`,"tool_choice":"required"`, call)
-	if argumentsOf(got) != `{"unit":"mg/ml"}` {
-		t.Skip("expected to fail, and did: the model could not write its call:", err)
+	if err != nil || argumentsOf(got) != compact(arguments) {
+		t.Errorf("it came as %s: %v", argumentsOf(got), err)
 	}
-	t.Error("the known issue is gone")
+}
+
+func TestKnownIssueLlamaAltersAnswersWhoseCallsOnlyItCanRead(t *testing.T) {
+	const call, words = `<tool_call>{"name": "f", "arguments": {"mg\/ml":5}, "id": "a"}</tool_call>`, "The sign is <"
+	s := speakerOf(t, templateWith(callWithID, ""), []string{call, words})
+	t.Run("a slash in a name", func(t *testing.T) {
+		got, err := s.means(t, strictTool(`{"type":"object"}`)+`,"tool_choice":"required"`, call)
+		known.Issue(t, argumentsOf(got) != `{"mg/ml":5}`, "the call came as %s: %v", argumentsOf(got), err)
+	})
+	t.Run("the start of a mark", func(t *testing.T) {
+		got, err := s.means(t, strictTool(`{"type":"object"}`), words)
+		known.Issue(t, err == nil && got.Text() != words, "the words came as %q: %v", got.Text(), err)
+	})
+	t.Run("white space between tags", func(t *testing.T) {
+		tagged := speakerOf(t, templateWith(taggedCall, ""), []string{asTags(`{"v":" a"}`)})
+		tagged.dialect.llama.calls = nil
+		got, err := tagged.means(t, strictTool(`{"properties":{"v":{"type":"string"}}}`), tagged.texts...)
+		known.Issue(t, err == nil && argumentsOf(got) != `{"v":" a"}`, "the call came as %s: %v", argumentsOf(got), err)
+	})
 }

@@ -26,6 +26,13 @@ type Template struct {
 	WritesJSON bool
 }
 
+// anyArguments allows any object. llama.cpp's own rule for a text lacks the escape of a slash, but it copies a pattern into its grammar as it is.
+// It follows no reference but the root's, so a list in a list gets its own rules.
+const (
+	anyButList   = `{"pattern":"^([^\"\\\\\\x00-\\x1F]|[\\\\][\"\\\\/bfnrtu])*$"},{"$ref":"#/x-any"},{"type":["number","boolean","null"]}`
+	anyArguments = `{"type":"object","additionalProperties":{"anyOf":[` + anyButList + `,{"items":{"anyOf":[` + anyButList + `,{"type":"array"}]}}]}}`
+)
+
 // Unbound is Shown for a template whose calls only llama.cpp can read. That server makes its own grammar of what it shows, which
 // would force values. It reads nothing beside a "$ref", so one to any value hides each schema from it, and not from the model.
 func (g *Grammar) Unbound(s chat.Schema, t Template) chat.Schema {
@@ -40,7 +47,7 @@ func (g *Grammar) Unbound(s chat.Schema, t Template) chat.Schema {
 		}
 		if t.WritesJSON {
 			hide(root, "#/x-any")
-			g.set(root, "x-any", jsontext.Value(`{"type":"object","additionalProperties":{"description":"any value"}}`))
+			g.set(root, "x-any", jsontext.Value(anyArguments))
 			return
 		}
 		// Where it writes each argument by itself, it takes optional ones only after all that are required.
