@@ -118,7 +118,7 @@ Ending a sound user's answer was itself a bug, and [is gone](bugs/test-ends-an-a
 | Excuse a test that waits behind answers that were slow from their start | A server that falls sick while idle, and is then filled, keeps its seat |
 | **Give the last slot away only while some open answer keeps the rate** | Costs a sound server one token's wait, in a burst |
 
-Answers that fill every slot at the rate, and then all slow down, look exactly like a server that has slowed down. They take the seat out until one ends, and none is broken.
+Answers that fill every slot at the rate, and then all slow down, look exactly like a server that has slowed down. They took the seat out until one ended, so the last slot is [now only lent](bugs/slowing-answers-take-seat-out.md).
 
 ## A touch and a write
 

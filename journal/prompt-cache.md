@@ -28,7 +28,7 @@ A server that also embeds does not cache: a text to embed cannot choose its slot
 4. **The node's own test** runs every 30 s on an idle server, and would have wiped the slots one by one. It goes through the table, and saves the chat that it displaces. It never waits there, or phones that read slowly could fail it.
 
 That seeded test first also demanded a hit under every seed. One seed's faults sometimes fail the node's tests, which rightly keeps all questions out, so for a while the hits were counted over all seeds.
-It demands one under each again, with the same faults and seeds. We could not bring the failure back: in 1,244 runs of all six, the fewest hits were 2. Goroutines share the faults' generator, so the count does vary.
+It demands one under each again, with the same faults and seeds. We could not bring the failure back: in 1,244 runs of all six, the fewest hits were 2. Goroutines share the faults' generator, so the count does vary. [Other seeds later showed the cause](bugs/cache-test-without-a-hit.md).
 
 A repeated turn, where the server reads one token, differed from an uncached one by up to 0.02 in log-probability on the plain model. We take that for the rounding of another kernel, and the manual promises the same prompt, not the same bits.
 

@@ -15,7 +15,7 @@ llama.cpp's stream omits text that might have begun a stop string or a mark, if 
 
 At a stop the node hangs up, so the server's count of tokens never comes. `timings_per_token` gives the same count in each event. `n_probs` in place of `logprobs` lets the server stream beside tools.
 
-A wrong guess was that the unparted text would be verbatim. Under a template with reasoning and calls, the server still trims white space from an answer's start, and none of five options stopped that.
+A wrong guess was that the unparted text would be verbatim. Under a template with reasoning and calls, the server still trims white space from an answer's start, and none of five options stopped that. So `/completion` [was taken after all](bugs/answer-loses-its-first-space.md).
 
 ## What it costs
 
@@ -24,5 +24,4 @@ Reasoning no longer ends in the line break that the template puts before the clo
 
 ## What is left
 
-- That first white space, with the entries of its tokens after the first: `TestKnownIssueAnAnswerLosesItsFirstIndentation`.
 - Where only the server can read a model's calls, or the marks around its answer, it still holds back what may begin one.

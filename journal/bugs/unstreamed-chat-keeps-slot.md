@@ -13,4 +13,7 @@
 The server has no path that cancels a request. Streaming first, and asking again if a probability is missing, was weighed: it would double the work of many answers to spare that of a few abandoned ones, and the second run could be abandoned too.
 The slot is held for at most the rest of one answer, which a phone that stayed would have taken as well.
 
+**A third attempt** streamed from `/completion`, which gives every probability, and had the server parse the text afterwards. That parsing [failed for three of five templates](server-read-calls-alter-answers.md).
+Templates with bare JSON, such as Llama 3's, [no longer have the fault](braces-fail-beside-bare-calls.md), since the node now reads their calls.
+
 **Test.** `model.TestKnownIssueAChatThatIsNotStreamedOutlastsItsPhone` is expected to fail, on a stand-in.

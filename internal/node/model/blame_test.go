@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -109,6 +110,17 @@ func TestAServerThatNoLongerReadsLongPromptsIsGivenUpAndDoesNotStart(t *testing.
 			t.Errorf("the next node got %v", err)
 		}
 	})
+}
+
+func TestKnownIssueAServerThatNeverReadALongPromptKeepsItsSeat(t *testing.T) {
+	var givenUp bool
+	simulate(t, func(t *testing.T, s *standIn) {
+		s.failsIf(func(w http.ResponseWriter, _ *chat.Request, body string) bool {
+			return statusIf(w, 500, len(body) > 50_000 || !strings.Contains(body, "messages"))
+		})
+		givenUp = s.askSteadily(t, chatOf(strings.Repeat("rash ", 20_000), `"n":1`))
+	})
+	known.Issue(t, !givenUp, "the node gave its server up: %v", givenUp)
 }
 
 func TestAModelThatSaysNothingToPaddingStarts(t *testing.T) {

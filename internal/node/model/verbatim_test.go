@@ -12,6 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -244,4 +245,12 @@ func TestAMarkThatIsAControlTokenPartsReasoningFromTheAnswer(t *testing.T) {
 	if got := hear(t, a.Bytes()); got.thought != "Z" || got.text != "Y" {
 		t.Errorf("got %+v", got)
 	}
+}
+
+// The server counts reasoning by its marks' own tokens, and a grammar by their letters.
+func TestKnownIssueAMarkInOtherTokensEndsALlamaThatHasABudget(t *testing.T) {
+	const text = "</think>\n\n{"
+	s := speakerOf(t, templateWith(jsonCall, `{{ '<think>\n' }}`), []string{"<think>", "</think>", "." + text}, "--reasoning-budget", "3")
+	_, err := s.means(t, jsonMode, "."+text)
+	known.Issue(t, errors.Is(err, problem.ModelFailed) || errors.Is(err, problem.EngineFailed), "the question got %v", err)
 }
