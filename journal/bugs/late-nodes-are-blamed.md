@@ -12,4 +12,4 @@
 
 **Cost.** When over half of a gateway's nodes really go silent, phones leave them up to 2.6 s later.
 
-**What is left.** A message that is under way can still get `seat-unavailable`, which alone costs no redraw. One node can put off the news of a dead majority: `link.TestKnownIssueOnePeerPutsOffTheNewsOfADeadMajority`.
+**What is left.** A message that is under way can still get `seat-unavailable`, which alone costs no redraw.

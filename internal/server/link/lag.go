@@ -17,13 +17,15 @@ const (
 	maxAllowance = 6 * time.Second
 	// A survey is dropped after longestSurvey. One peer that withheld its pong could otherwise keep the lag and the allowance for ever.
 	longestSurvey = maxAllowance
+	// A queue shows first on one link, and within queueOnset on another. After that, one peer alone is no sign of it.
+	queueOnset = 400 * time.Millisecond
 )
 
 // A lagMeter times the round trip that most links have in common, in whole ticks. It uses the watcher's lock.
 type lagMeter struct {
 	pinged []ping        // by the survey under way
 	age    time.Duration // of that survey at the last tick, or of the last one's end
-	// waited is its age when a peer was last heard ahead of its pong.
+	// waited is its age when two peers, or at its onset one, were last heard ahead of their pongs.
 	waited time.Duration
 	// last and before are the latest surveys' results. One slow survey may only show a pause that is over.
 	last, before time.Duration
@@ -33,6 +35,7 @@ type lagMeter struct {
 type ping struct {
 	link   *Link
 	number uint64
+	waited time.Duration // the survey's age when the peer was last heard ahead of its pong
 }
 
 func (m *lagMeter) lag() time.Duration { return min(m.last, m.before) }
@@ -81,14 +84,16 @@ func (m *lagMeter) survey(b *Batch, links map[*Link]*silence) {
 	for _, l := range sample {
 		l.mu.Lock()
 		l.putPing()
-		m.pinged = append(m.pinged, ping{l, l.echo.pings})
+		m.pinged = append(m.pinged, ping{link: l, number: l.echo.pings})
 		l.release(b)
 	}
 }
 
 // count returns how many of the survey's peers have answered, and how many have not been given up.
 func (m *lagMeter) count(links map[*Link]*silence, age time.Duration) (answers, left int) {
-	for _, p := range m.pinged {
+	var longest, second time.Duration
+	for i := range m.pinged {
+		p := &m.pinged[i]
 		s := links[p.link]
 		if s == nil || p.link.Silent() {
 			continue
@@ -99,8 +104,12 @@ func (m *lagMeter) count(links map[*Link]*silence, age time.Duration) (answers, 
 		if left++; answered {
 			answers++
 		} else if s.lives {
-			m.waited = age
+			p.waited = age
 		}
+		longest, second = max(longest, p.waited), max(second, min(longest, p.waited))
+	}
+	if m.waited = second; age <= queueOnset {
+		m.waited = longest
 	}
 	return answers, left
 }

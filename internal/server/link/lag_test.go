@@ -3,8 +3,6 @@ package link
 import (
 	"testing"
 	"time"
-
-	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // Of twelve peers, four answer a survey and seven die. The last is heard all the time, and never answers its ping.
@@ -40,7 +38,7 @@ func TestOnePeerCannotKeepASurveyOpen(t *testing.T) {
 }
 
 // Eleven of twelve peers die. The last is heard all the time and withholds its pong, as all would behind a queue.
-func TestKnownIssueOnePeerPutsOffTheNewsOfADeadMajority(t *testing.T) {
+func TestOnePeerCannotPutOffTheNewsOfADeadMajority(t *testing.T) {
 	const tick = 50 * time.Millisecond
 	links := map[*Link]*silence{}
 	for i := range 12 {
@@ -52,6 +50,7 @@ func TestKnownIssueOnePeerPutsOffTheNewsOfADeadMajority(t *testing.T) {
 	for range time.Second / tick {
 		m.tick(&unsent, links, tick, false)
 	}
-	_, more := m.allowances()
-	known.Issue(t, more > 0, "dead peers get %v more", more)
+	if _, more := m.allowances(); more > 0 {
+		t.Errorf("dead peers get %v more", more)
+	}
 }
