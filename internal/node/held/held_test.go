@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -134,22 +135,30 @@ func TestALargeAnswerCannotBeFetchedOverAndOver(t *testing.T) {
 	}
 }
 
-func TestACancelThatComesFirstOutlastsThousandsOfStrangers(t *testing.T) {
-	table, q := NewTable[int](1<<20), &question{secret: envelope.NewSecret()}
+// startsDespiteCancel has a cancel overtake its question, with so many forged ones between the two.
+func startsDespiteCancel(table *Table[int], forged int) bool {
+	q := &question{secret: envelope.NewSecret()}
 	first, cancel := q.resume(0), q.resume(0)
 	cancel.Kind = envelope.KindCancel
 	cancel.Proof = q.secret.Proof(cancel)
 	table.Obey(cancel, epoch)
-	flood := func(count int) {
-		for i := range count {
-			table.Obey(envelope.Resume{Kind: envelope.KindCancel, Handle: envelope.Handle{byte(i), byte(i >> 8)}}, epoch)
-		}
+	for i := range forged {
+		table.Obey(envelope.Resume{Kind: envelope.KindCancel, Handle: envelope.Handle{byte(i), byte(i >> 8)}}, epoch)
 	}
-	flood(60_000)
-	if _, _, err := table.Start(first, q.secret, 1, epoch); !errors.Is(err, ErrOld) {
-		t.Errorf("the cancelled question started: %v", err)
+	_, _, err := table.Start(first, q.secret, 1, epoch)
+	return !errors.Is(err, ErrOld)
+}
+
+func TestKnownIssueAFloodOfForgedCancelsPutsOutATrueOne(t *testing.T) {
+	known.Issue(t, startsDespiteCancel(NewTable[int](1<<20), maxEarlyCancels), "the cancelled question started")
+}
+
+func TestACancelThatComesFirstOutlastsThousandsOfStrangers(t *testing.T) {
+	table := NewTable[int](1 << 20)
+	if startsDespiteCancel(table, 60_000) {
+		t.Error("the cancelled question started")
 	}
-	if flood(maxEarlyCancels); len(table.early.queue) > maxEarlyCancels {
+	if startsDespiteCancel(table, maxEarlyCancels); len(table.early.queue) > maxEarlyCancels {
 		t.Errorf("%d cancels are kept", len(table.early.queue))
 	}
 	if table.Expire(epoch.Add(earlyCancelLasts)); len(table.early.queue)+len(table.early.counts) > 0 {
