@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"larchmere.example/blindlot/drill/link"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // The types of TLS records.
@@ -25,6 +26,7 @@ type tcpConn struct {
 	port     link.Port // nil until it is dialled
 	stopDial context.CancelFunc
 	group    tls.CurveID
+	begun    bool
 	// rival is the QUIC connection that it stands by for, if it does. Its hello then waits to be called for.
 	rival            *quicConn
 	greeted, secured bool
@@ -37,7 +39,7 @@ type tcpConn struct {
 }
 
 func (t *Transport) startTCP(x *Exchange) *tcpConn {
-	c := &tcpConn{group: tls.X25519}
+	c := &tcpConn{group: tls.X25519, begun: x.Priority == refusal.Begun}
 	if x.ForRelay && len(t.tickets) > 0 {
 		c.group = tls.CurveP256
 	}
@@ -77,7 +79,7 @@ func (c *tcpConn) greet() {
 		return
 	}
 	c.greeted = true
-	hello, _ := c.session.hello(greeting{group: c.group})
+	hello, _ := c.session.hello(greeting{group: c.group, begun: c.begun})
 	c.port.Send(appendSized([]byte{handshakeRecord, 3, 1}, hello))
 }
 

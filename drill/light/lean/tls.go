@@ -13,6 +13,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/wire/handshake"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // The types of handshake messages, and of extensions.
@@ -40,6 +41,7 @@ type ticket struct {
 
 // A greeting says what a hello offers.
 type greeting struct {
+	begun  bool // it states that priority, over TCP
 	group  tls.CurveID
 	ticket *ticket
 	// quic holds the transport parameters, if the handshake is QUIC's.
@@ -97,7 +99,11 @@ func (s *session) hello(g greeting) (message []byte, early secret) {
 	b = appendExtension(b, extVersions, 2, 3, 4)
 	b = appendExtension(b, extGroups, 0, 2, 0, byte(g.group))
 	b = appendExtension(b, extSignatures, 0, 8, 4, 3, 5, 3, 8, 7, 8, 4) // ECDSA, Ed25519 and RSA
-	b = appendExtension(b, extALPN, appendSized(nil, append([]byte{byte(len(handshake.Protocol))}, handshake.Protocol...))...)
+	protocols := append([]byte{byte(len(handshake.Protocol))}, handshake.Protocol...)
+	if g.begun {
+		protocols = append(append(protocols, byte(len(refusal.BegunProtocol))), refusal.BegunProtocol...)
+	}
+	b = appendExtension(b, extALPN, appendSized(nil, protocols)...)
 	b = appendExtension(b, extPSKModes, 1, 1)
 	b = appendExtension(b, extKeyShare, appendSized(nil, appendSized([]byte{0, byte(g.group)}, generators[g.group]))...)
 	if g.quic != nil {

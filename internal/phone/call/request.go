@@ -196,7 +196,9 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 	x.Ack = s.Ack && !x.Stock
 	x.QUIC = s.QUIC && !trustroot.IsWhole(x.Server)
 	x.Urgent = s.Urgent && x.QUIC
-	x.Priority = s.Priority
+	if s.Need != question.Issuer && !trustroot.IsWhole(x.Server) {
+		x.Priority = s.Priority // An issuer must not learn that a question waits for its tokens.
+	}
 	if x.WithView || s.Need == question.ViewOnly {
 		x.ViewPriority = s.ViewPriority
 	}

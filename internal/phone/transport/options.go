@@ -34,7 +34,7 @@ type Options struct {
 	// ReplySize is about how many bytes the start of the response will have, such as a view and a bundle. A new QUIC
 	// connection leaves room for that much in its first round trip. Zero stands for those of a large fleet.
 	ReplySize int
-	// Priority sets the size of a new QUIC connection's datagrams, which an overloaded relay reads before the handshake.
+	// Priority is stated in a new connection's hello, which an overloaded relay reads before the handshake. The network sees it too.
 	Priority refusal.Priority
 
 	// Sent is called once the request has its place on a connection, ahead of any that is made later.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"runtime"
 	"testing"
 
 	"larchmere.example/blindlot/internal/testkit/fronttest"
@@ -24,6 +25,23 @@ func TestARelayReadsThePriorityBeforeTheHandshake(t *testing.T) {
 			if got := r.Hello.Load(); got == nil || *got != want {
 				t.Errorf("with %+v the relay read %v, and the phone got %v", o, got, result.err)
 			}
+		}
+	}
+}
+
+func TestARelayReadsBeforeATCPHandshakeThatWorkHasBegun(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only a relay on Linux does")
+	}
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	for stated := range refusal.Begun + 1 {
+		r, p := party.Start(t), newPhone(t, party)
+		if result := p.try(get(t.Context(), r.URL("/v1/view"), Options{Priority: stated})); result.err != nil {
+			t.Fatal(result.err)
+		}
+		if got := r.BegunOverTCP.Load(); (got != nil && got.String() == "127.0.0.1") != (stated == refusal.Begun) {
+			t.Errorf("for %q, the gate was told of begun work from %v", stated, got)
 		}
 	}
 }

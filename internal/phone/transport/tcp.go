@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A tcpConn is the part of a Conn that speaks HTTP/1.1 over TLS.
@@ -45,6 +47,9 @@ func (t *Transport) secure(ctx context.Context, c *Conn, to target, socket net.C
 	config := tcp.sessions.tlsConfig(t, c, to.host, nil)
 	if to.relay && t.hasTicket(to.host) {
 		config.CurvePreferences = cheapestCurve
+	}
+	if to.priority == refusal.Begun {
+		config.NextProtos = append(config.NextProtos, refusal.BegunProtocol)
 	}
 	tcp.tls = tls.Client(&tcp.corked, config)
 	if err := tcp.tls.HandshakeContext(ctx); err != nil {

@@ -23,6 +23,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/handshake"
 	"larchmere.example/blindlot/internal/wire/joint"
+	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -123,6 +124,8 @@ type target struct {
 	proxy *url.URL // nil for none
 	// relay says that the request is one that only a Blindlot relay understands.
 	relay bool
+	// priority is that of the request for which a connection is opened.
+	priority refusal.Priority
 }
 
 func (t *Transport) targetOf(req *http.Request) (target, error) {
@@ -169,6 +172,7 @@ func (t *Transport) carry(r *request) (*http.Response, error) {
 	if err := r.ctx.Err(); err != nil {
 		return nil, err
 	}
+	to.priority = r.options.Priority
 	for fresh := r.options.Fresh; ; fresh = true {
 		route := t.choose(to, r, fresh)
 		resp, err := t.follow(route, to, r)

@@ -3,12 +3,15 @@ package front
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A listener accepts with one system call, which does not tell the scheduler. Package net makes four,
@@ -48,7 +51,8 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if paid, ok := l.gate.Connection(func() time.Duration { return waited(fd) }); ok {
+		paid, ok := l.gate.Connection(func() time.Duration { return waited(fd) }, func() (netip.Addr, bool) { return begun(fd) })
+		if ok {
 			return admitted{socket{os.NewFile(fd, "tcp"), peerOf(fd)}, paid}, nil
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0) // its hello is unread, so the phone gets a reset
@@ -65,6 +69,16 @@ func waited(fd uintptr) time.Duration {
 		return -1
 	}
 	return time.Duration(info.Last_data_sent) * time.Millisecond
+}
+
+// begun reports whether a new connection's hello states that its work has begun, and if so its source. The hello stays unread.
+func begun(fd uintptr) (source netip.Addr, stated bool) {
+	var hello [1 << 10]byte
+	n, _, err := unix.Recvfrom(int(fd), hello[:], unix.MSG_PEEK)
+	if err != nil || !refusal.StatesBegun(hello[:n]) {
+		return source, false
+	}
+	return sourceOf(socket{peer: peerOf(fd)}.RemoteAddr().String()), true
 }
 
 // peerOf returns a connection's remote address, or nil if it has been reset.

@@ -2,6 +2,7 @@ package front
 
 import (
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ type timingGate struct {
 	waited time.Duration
 }
 
-func (g *timingGate) Connection(waited func() time.Duration) (paid, ok bool) {
+func (g *timingGate) Connection(waited func() time.Duration, _ func() (netip.Addr, bool)) (paid, ok bool) {
 	g.waited = waited()
 	return false, true
 }

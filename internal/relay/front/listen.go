@@ -48,8 +48,8 @@ func (l plainListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		// Only Linux says how long a connection has waited.
-		if paid, ok := l.gate.Connection(func() time.Duration { return 0 }); ok {
+		// Only Linux's listener knows how long a connection has waited, and what its hello states.
+		if paid, ok := l.gate.Connection(func() time.Duration { return 0 }, nil); ok {
 			return admitted{socket.(sock.Socket), paid}, nil
 		}
 		_ = socket.Close() // its hello is unread, so the phone gets a reset

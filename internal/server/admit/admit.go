@@ -225,10 +225,11 @@ func (g *Gate) Swamped() bool {
 
 // Connection reports whether to make a handshake over TCP with a new phone. If that counted as admitting its first piece of
 // new work, paid is true. waited returns how long the phone has been in the listener's queue, or less than 0 if it has left.
+// begun, unless it is nil, reports whether the phone's hello states [refusal.Begun], and if so its source.
 //
 // While the QUIC loops lag, most such connections are from phones that have yet to hear from those, and that leave when they do.
 // Their handshakes would keep the loops behind. So Connection then blocks until the phone has had time to leave.
-func (g *Gate) Connection(waited func() time.Duration) (paid, ok bool) {
+func (g *Gate) Connection(waited func() time.Duration, begun func() (netip.Addr, bool)) (paid, ok bool) {
 	if g.hold.Load() == 0 && !g.fresh.engaged.Load() {
 		return false, true
 	}
@@ -246,6 +247,12 @@ func (g *Gate) Connection(waited func() time.Duration) (paid, ok bool) {
 	}
 	if age < 0 {
 		return false, false
+	}
+	if begun != nil {
+		if source, stated := begun(); stated {
+			paid, _, ok = g.Handshake(source, refusal.Begun, max(age-hold, 0))
+			return paid, ok
+		}
 	}
 	paid, _, ok = g.connect(refusal.Unstated, g.fresh.engaged.Load() && age > hold+staleAfter)
 	return paid, ok

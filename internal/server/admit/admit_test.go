@@ -58,7 +58,7 @@ func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
 		t.Errorf("with a queue, %d were refused", refused)
 	}
 	for range 200 {
-		if paid, ok := r.Connection(after(0)); paid || !ok {
+		if paid, ok := r.Connection(after(0), nil); paid || !ok {
 			t.Fatal("a server with CPU to spare must make the handshake, so that it can say how long to wait")
 		}
 	}
@@ -71,7 +71,7 @@ func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
 func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) {
 	r := newRig()
 	r.run(standing, time.Second, 0)
-	if paid, ok := r.Connection(after(0)); paid || !ok {
+	if paid, ok := r.Connection(after(0), nil); paid || !ok {
 		t.Fatal("while refusals are few, each must get its handshake, so that it can be told how long to wait")
 	}
 	for ticks := range time.Duration(3 * calm) {
@@ -87,7 +87,7 @@ func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) 
 	admitted := 0
 	r.fresh.valve.credit = 3
 	for range 20 {
-		paid, ok := r.Connection(after(0))
+		paid, ok := r.Connection(after(0), nil)
 		if !ok {
 			continue
 		}
@@ -113,14 +113,14 @@ func after(d time.Duration) func() time.Duration { return func() time.Duration {
 
 func TestAServerThatCannotAcceptInTimeMakesNoHandshakeUntilItCan(t *testing.T) {
 	r := newRig()
-	if _, ok := r.Connection(after(time.Minute)); !ok {
+	if _, ok := r.Connection(after(time.Minute), nil); !ok {
 		t.Fatal("a server that was only paused must take what has waited")
 	}
 	r.run(standing, time.Second, 0)
 	// Resets are quick, so nothing else in the process waits meanwhile.
 	for range 3 * calm {
 		for range 100 {
-			if _, ok := r.Connection(after(time.Second)); ok {
+			if _, ok := r.Connection(after(time.Second), nil); ok {
 				t.Fatal("a handshake is made while the listener's queue stands")
 			}
 		}
@@ -133,7 +133,7 @@ func TestAServerThatCannotAcceptInTimeMakesNoHandshakeUntilItCan(t *testing.T) {
 		t.Error("work that has begun is held")
 	}
 	r.run(2*calm, 0, 0)
-	if _, ok := r.Connection(after(0)); !ok {
+	if _, ok := r.Connection(after(0), nil); !ok {
 		t.Error("with the queue gone, a connection is reset")
 	}
 }
@@ -266,18 +266,18 @@ func TestAPhoneThatHearsFromALaggingLoopCostsNoHandshakeOverTCP(t *testing.T) {
 			return stays()
 		}
 		for range 100 {
-			if _, ok := r.Connection(leaves); ok {
+			if _, ok := r.Connection(leaves, nil); ok {
 				t.Fatal("a handshake is made for a phone that is about to leave")
 			}
 		}
-		if _, ok := r.Connection(stays); !ok || stays() > lag+leavingTime {
+		if _, ok := r.Connection(stays, nil); !ok || stays() > lag+leavingTime {
 			t.Errorf("a phone with only TCP, behind those: admitted %v, after %v", ok, stays())
 		}
 		for range window {
 			r.ask(0, 0, 0)
 		}
 		came = time.Now()
-		if _, ok := r.Connection(stays); !ok || stays() > 0 {
+		if _, ok := r.Connection(stays, nil); !ok || stays() > 0 {
 			t.Errorf("once the loops have caught up: admitted %v, after %v", ok, stays())
 		}
 	})
@@ -289,7 +289,7 @@ func TestLoopsThatAreFarBehindLeaveNewTCPConnectionsToTheKernel(t *testing.T) {
 		accept := func() time.Duration {
 			began := time.Now()
 			for range 100 {
-				r.Connection(after(-1))
+				r.Connection(after(-1), nil)
 			}
 			return time.Since(began)
 		}

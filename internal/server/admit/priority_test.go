@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,14 +123,26 @@ func TestALateResumeIsTakenWhileItsPhoneStillWaitsForIt(t *testing.T) {
 	})
 }
 
-// A TCP connection states no priority before its handshake, so a resume's is refused as often as a new question's.
-func TestKnownIssueAFloodKeepsOutResumesOverTCP(t *testing.T) {
+func TestAFloodKeepsOutNoResumeOverTCP(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := flooded()
+		for i := range 100 {
+			r.ask(200, 0, 2*newTarget)
+			if _, ok := r.Connection(after(2*newTarget+leavingTime), func() (netip.Addr, bool) { return carrier, true }); !ok {
+				t.Fatalf("connection %d was reset", i)
+			}
+		}
+	})
+}
+
+// Browsers and earlier apps state no priority over TCP, so their resumes are refused as often as new questions.
+func TestKnownIssueAFloodKeepsOutResumesThatStateNoPriority(t *testing.T) {
 	refused := 0
 	synctest.Test(t, func(*testing.T) {
 		r := flooded()
 		for range 100 {
 			r.ask(200, 0, 2*newTarget)
-			if _, ok := r.Connection(after(2*newTarget + leavingTime)); !ok {
+			if _, ok := r.Connection(after(2*newTarget+leavingTime), nil); !ok {
 				refused++
 			}
 		}

@@ -68,6 +68,8 @@ type Relay struct {
 	OverShare atomic.Bool
 	// Hello is the priority of the last QUIC connection.
 	Hello atomic.Pointer[refusal.Priority]
+	// BegunOverTCP is the source of the last TCP connection that stated refusal.Begun.
+	BegunOverTCP atomic.Pointer[netip.Addr]
 	// Source is that of the last request for a view.
 	Source atomic.Pointer[netip.Addr]
 	// Stop stops the relay, and waits for it.
@@ -140,7 +142,14 @@ func (*Relay) Age() time.Duration { return 2 * time.Second }
 func (r *Relay) Stands(size uint64) bool { return size > r.Withdrawal.Load() }
 
 // Connection implements front.Gate.
-func (*Relay) Connection(func() time.Duration) (paid, ok bool) { return false, true }
+func (r *Relay) Connection(_ func() time.Duration, begun func() (netip.Addr, bool)) (paid, ok bool) {
+	if begun != nil {
+		if source, stated := begun(); stated {
+			r.BegunOverTCP.Store(&source)
+		}
+	}
+	return false, true
+}
 
 // Handshake implements front.Gate.
 func (r *Relay) Handshake(_ netip.Addr, p refusal.Priority, _ time.Duration) (paid bool, wait int, ok bool) {

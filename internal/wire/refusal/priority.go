@@ -1,6 +1,9 @@
 package refusal
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // A Priority tells an overloaded relay what a refusal would cost. The relay refuses the lowest first.
 type Priority uint8
@@ -33,3 +36,11 @@ func (p Priority) HelloSize() int { return 1280 - int(p) }
 
 // IPv6Headers is taken off a HelloSize over IPv6, so that the packet fits the smallest path.
 const IPv6Headers = 48
+
+// BegunProtocol is the ALPN name by which a TLS hello over TCP states Begun. No server picks it.
+const BegunProtocol = "begun"
+
+// StatesBegun reports whether the start of a TLS hello lists BegunProtocol. It parses nothing, since anybody may state any priority.
+func StatesBegun(hello []byte) bool {
+	return bytes.Contains(hello, []byte(string(rune(len(BegunProtocol)))+BegunProtocol))
+}
