@@ -29,7 +29,8 @@ We kept stated priorities, the valve and the limit on handshakes. A booked quest
 | The relay, told the pool by the phone | It would learn which model each user asks |
 | The phone, told the full pools by the relay | A relay could name any pool, and learn the model from whether the phone went on |
 | The gateway, at the bundle | That is after the draw, so it counts toward the steering alarm, and must not end the question early |
-| **The gateway, asked before the draw** | Built. A relay says only that some pool is short |
+| The gateway, asked about one pool before the draw | Built first. It [learnt the pool](bugs/room-request-names-its-pool.md) of questions that never named a seat |
+| **The phone, told every pool's room by a gateway before the draw** | Shipped. A relay says only that some pool is short, and can neither read nor choose the reply |
 
 We also booked places in pools, twice, and undid it. The workloads count an answer in the window in which it was asked, so serving the first seconds' questions in order starves the next window.
 

@@ -41,7 +41,7 @@ func (q *request) judge() {
 	case exchange.LogSizePath:
 		act = serveLogSize
 	case exchange.RoomPath:
-		act, needs = serveRoom, 2
+		act = serveRoom
 	}
 	switch {
 	case strings.EqualFold(head.Header.Get("expect"), "100-continue"):

@@ -10,7 +10,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/nodestate"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // pools is what a gateway knows of the room in each pool, by its place in the approval. One that is full or down refuses only its own questions.
@@ -48,14 +47,14 @@ func (s *seats) judgePools(ledgerFull float64, coldStarts bool) {
 	s.pools.short.Store(short)
 }
 
-// serveRoom tells a question that has yet to draw whether its pool has room for it.
-func serveRoom(q *request, content []byte) error {
-	if len(content) != 1 || content[0] >= pool.Most {
-		return problem.New(problem.Malformed, "a request for room holds a pool's place in 1 byte")
+// serveRoom tells a question that has yet to draw which pools have room, and so does not learn its pool.
+func serveRoom(q *request, _ []byte) error {
+	var waits [pool.Most]byte
+	for place := range waits {
+		waits[place] = byte(q.loop().seats.pools.each[place].Wait())
 	}
-	wait := q.loop().seats.pools.each[content[0]].Wait()
-	if q.reply(replies.Room(wait)); wait > 0 {
-		q.loop().outcomes.Refused(nodestate.ErrBusy)
+	if q.reply(replies.Room(waits[:])); waits != [pool.Most]byte{} {
+		q.loop().outcomes.Refused(nodestate.ErrBusy) // It may have been turned away, so the alerts must count it.
 	}
 	return nil
 }

@@ -115,7 +115,7 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 		result.Fault = new(PathFault(errors.New("the gateway does not vouch for the view")))
 	}
 	if r.Need == question.Room {
-		result.Fault = c.roomFault(now, result)
+		result.Fault = c.roomFault(now, r.pool, result)
 	}
 	if result.Fault != nil {
 		if r.Need == question.ViewOnly && result.Fault.Cause == question.Overloaded {
@@ -136,15 +136,15 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 }
 
 // roomFault judges the end of a request for room. A gateway that will not say leaves that to the nodes.
-func (c *Call) roomFault(now Time, result Result) *question.Fault {
+func (c *Call) roomFault(now Time, pool int, result Result) *question.Fault {
 	switch {
 	case result.refused:
 		return nil
-	case result.Fault != nil || result.Content[0] == 0:
+	case result.Fault != nil || pool >= len(result.Content) || result.Content[pool] == 0:
 		return result.Fault
 	}
 	c.device.routes.short = now.Wall
-	return new(overloadFault(time.Duration(result.Content[0]) * time.Second))
+	return new(overloadFault(time.Duration(result.Content[pool]) * time.Second))
 }
 
 // vouches reports whether a gateway's reply says that it has seen no more of the log than the call.

@@ -49,6 +49,7 @@ type Request struct {
 	Meter Meter
 
 	sharing *sharing // of its server's region
+	pool    int      // which byte of a reply about room is the question's
 }
 
 // Inner is a binary HTTP request.
@@ -229,7 +230,8 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send, through Reg
 		if snap.drawable == nil || c.lot(snap).from == nil {
 			return &question.Fault{Cause: question.Outdated}
 		}
-		x.Mode, x.Inner = encap.Plain, wholeRequest(exchange.RoomRequest(snap.drawable.Pools().Index(c.lot(snap).from.Pool().Name)))
+		x.Mode, x.Inner = encap.Plain, wholeRequest(exchange.RoomRequest())
+		x.pool = snap.drawable.Pools().Index(c.lot(snap).from.Pool().Name)
 	case question.Bundle:
 		x.Mode = encap.Plain
 	default:

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,11 +18,18 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp"
 )
 
 // inTwoPools plays a story with a pool "large" of so many seats, and a pool "small" of one. Each answers to its name.
 func inTwoPools(t *testing.T, large int, story func(*testing.T, *world.World)) {
-	world.Simulate(t, world.Config{Relays: 2, Gateways: 2, Seats: large + 1, Node: `{"slots": 1, "queue": 2}`}, func(t *testing.T, w *world.World) {
+	inTwoTappedPools(t, large, nil, story)
+}
+
+// inTwoTappedPools also has a tap between the relays and the gateways.
+func inTwoTappedPools(t *testing.T, large int, tap world.Tap, story func(*testing.T, *world.World)) {
+	world.Simulate(t, world.Config{Relays: 2, Gateways: 2, Seats: large + 1, Node: `{"slots": 1, "queue": 2}`, GatewayTap: tap}, func(t *testing.T, w *world.World) {
 		w.Root.MinLiveSeats = 1
 		w.Log.Update(func(m *manifest.Manifest) {
 			first := manifest.FirstSeats(large)
@@ -96,6 +105,38 @@ func TestADeadPoolRefusesOnlyItsOwnQuestionsAndBeforeTheirDraws(t *testing.T) {
 			t.Errorf("a question that drew ahead ended after %v with %v", took, err)
 		}
 		wantOnlyTheLargeRefused(t, w)
+	})
+}
+
+func TestARequestForRoomDoesNotShowItsPool(t *testing.T) {
+	var key atomic.Pointer[ohttp.PrivateKey]
+	requests := make(chan string, 100)
+	overhear := func(e *world.Exchange) {
+		defer e.Pass()
+		sealed, _ := e.Request(world.Whole)
+		opener := ohttp.NewRequestOpener(func(uint8) *ohttp.PrivateKey { return key.Load() }, ohttp.Mode(sealed[0]))
+		if plain, _ := opener.Append(nil, slices.Clone(sealed[1:]), true); strings.Contains(string(plain), exchange.RoomPath) {
+			requests <- string(plain)
+		}
+	}
+	inTwoTappedPools(t, 8, overhear, func(t *testing.T, w *world.World) {
+		key.Store(w.GatewayKey)
+		for seat := range attest.Seat(8) {
+			w.Node(seat).Crash()
+		}
+		time.Sleep(12 * time.Second)
+		seen := map[string]bool{}
+		for _, model := range []string{"large", "small"} {
+			if _, err := askPool(t, newClientOn(t, w, model), model); len(requests) == 0 {
+				t.Fatalf("the %s pool's question asked for no room, and ended with %v", model, err)
+			}
+			for len(requests) > 0 {
+				seen[<-requests] = true
+			}
+		}
+		if len(seen) != 1 {
+			t.Errorf("the gateways saw %d different requests", len(seen))
+		}
 	})
 }
 

@@ -27,7 +27,7 @@ const (
 	PartPath = "/v2/part"
 	// LogSizePath asks how much of the log the gateway has seen.
 	LogSizePath = "/v2/log-size"
-	// RoomPath asks whether a pool has room for a new question. The reply is one byte: the seconds to stay away, or 0.
+	// RoomPath asks which pools have room for a new question. The reply has a byte for each: the seconds to stay away, or 0.
 	RoomPath = "/v2/room"
 )
 
@@ -77,8 +77,8 @@ func ParseLogSize(content []byte) (uint64, error) {
 	return binary.BigEndian.Uint64(content), nil
 }
 
-// RoomRequest returns the whole request for room in the pool at that place of the approval.
-func RoomRequest(place int) []byte { return post(RoomPath).Append(nil, []byte{byte(place)}) }
+// RoomRequest returns the whole request for room. It is the same for every pool.
+func RoomRequest() []byte { return post(RoomPath).Append(nil, nil) }
 
 // AskRequest returns the head of a question. Its content is an envelope.
 func AskRequest(t token.Token) *bhttp.Request {

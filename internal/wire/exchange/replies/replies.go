@@ -25,8 +25,8 @@ func LogSize(size uint64) []byte {
 }
 
 // Room returns the whole reply to exchange.RoomRequest.
-func Room(seconds int) []byte {
-	return exchange.Reply(http.StatusOK, "application/octet-stream", false, []byte{byte(seconds)})
+func Room(waits []byte) []byte {
+	return exchange.Reply(http.StatusOK, "application/octet-stream", false, waits)
 }
 
 // Part returns the whole reply to a part that its node has stored.
