@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/hop"
@@ -13,7 +14,12 @@ import (
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
-const messageHeaders = envelope.ResumeSize + envelope.HeaderSize
+const (
+	messageHeaders = envelope.ResumeSize + envelope.HeaderSize
+	// slowSpend is the longest that a repeated message's resume waits for the ledger. If the token has been spent,
+	// the verdict can hang on one lost replica.
+	slowSpend = 50 * time.Millisecond
+)
 
 var (
 	errMismatch = problem.New(problem.Malformed, "the envelope does not belong to this kind of request, or to its seat")
@@ -24,6 +30,10 @@ var (
 type question struct {
 	message  *message // nil in version 1
 	orphaned bool     // its relay went during the spend
+	// decided says that the ledger has given its verdict. That is acted on once the question is not resuming,
+	// which it is while its node has the resume alone and has not replied.
+	decided, resuming bool
+	verdict           error
 }
 
 // A message is what the gateway keeps of the resume that starts each request of version 2.
@@ -160,8 +170,36 @@ func (k *question) pay(q *request, n *node, header envelope.Header, key tokenKey
 	copy(q.in.pending.B, digest[:])
 	q.pause(waiting)
 	q.kind, q.spent = k, true
-	l.ledger.Start(l.b, *key.epoch, digest, func(_ *link.Batch, err error) { l.do(func() { k.paid(q, err) }) })
+	spend := l.ledger.Start(l.b, *key.epoch, digest, func(_ *link.Batch, err error) { l.do(func() { k.decide(q, err) }) })
+	if k.message != nil && k.message.repeated && q.whole {
+		time.AfterFunc(slowSpend, func() { l.do(func() { k.resume(q, spend) }) })
+	}
 	return nil
+}
+
+// resume asks the node for the answer while the spend goes on, if the token seems to have paid for an earlier message.
+func (k *question) resume(q *request, spend ledger.Pending) {
+	if k.decided || k.orphaned || q.ended || !spend.Contested() {
+		return
+	}
+	k.resuming = true
+	if err := (&resume{message: k.message}).ask(q, q.seat.connected()); err != nil {
+		k.stopResuming(q)
+	}
+}
+
+// stopResuming leaves the question to the ledger's verdict.
+func (k *question) stopResuming(q *request) {
+	q.leaveNode()
+	if k.resuming = false; k.decided {
+		k.paid(q, k.verdict)
+	}
+}
+
+func (k *question) decide(q *request, verdict error) {
+	if k.decided, k.verdict = true, verdict; !k.resuming {
+		k.paid(q, verdict)
+	}
 }
 
 // outlivesRelay reports whether the question goes on to its node although its relay has gone.
@@ -170,6 +208,9 @@ func (k *question) outlivesRelay(q *request) bool {
 	if !k.orphaned && k.message != nil && q.whole && q.in != nil {
 		k.orphaned = true
 		q.loop().underWay.Add(1)
+		if k.resuming {
+			k.stopResuming(q)
+		}
 	}
 	return k.orphaned
 }
@@ -200,6 +241,10 @@ func (k *question) paid(q *request, err error) {
 func (*question) more(q *request) { q.forward() }
 
 func (k *question) nodeSent(q *request, p []byte, last bool, leave departure) {
+	if k.resuming {
+		q.becomeResume(k.message, nil).nodeSent(q, p, last, leave)
+		return
+	}
 	// A later message that was paid for may have been resumed, unless its first bytes come so late that they must have waited for the engine.
 	resumed := !q.out.source.begun && k.message != nil && k.message.repeated && q.loop().now-q.timedFrom <= refusalTimes[1]
 	q.passAnswer(p, last, leave, resumed)
@@ -208,6 +253,10 @@ func (k *question) nodeSent(q *request, p []byte, last bool, leave departure) {
 func (k *question) nodeReset(q *request, cause *problem.Error) {
 	if k.message == nil {
 		q.refuse(cause)
+		return
+	}
+	if k.resuming && errors.Is(cause, problem.NotHeld) {
+		k.stopResuming(q)
 		return
 	}
 	// The node has dropped the envelope, so only its resume is left, whose answer a former node of the seat may hold.

@@ -40,6 +40,20 @@ type attempt struct {
 	done func(*link.Batch, error)
 }
 
+// Pending is a spend that may have no verdict yet.
+type Pending struct{ attempt *attempt }
+
+// Contested reports whether some replica has said that the token is spent.
+func (p Pending) Contested() bool {
+	a := p.attempt
+	if a == nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.asked > 0 && a.tally.Count(core.Spent) > 0 // Until begin, the tally is not under the lock.
+}
+
 // begin asks so many of the replicas. It asks the rest if their votes decide nothing, or after the hedge's delay if there is one.
 func (a *attempt) begin(b *link.Batch, replicas []*remote, first int, h *hedge) {
 	a.mu.Lock()

@@ -258,19 +258,19 @@ func (c *Client) Claim(ctx context.Context, epoch manifest.LedgerEpoch, value [3
 // Start is Spend for callers that cannot block. Its messages leave with b, or at
 // once if b is nil. done is called once, within a few seconds, perhaps before
 // Start returns. It must not block, and gets its goroutine's batch or nil.
-func (c *Client) Start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) {
-	c.start(b, epoch, signed, nil, done)
+func (c *Client) Start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, done func(*link.Batch, error)) Pending {
+	return c.start(b, epoch, signed, nil, done)
 }
 
-func (c *Client) start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, owners []Owner, done func(*link.Batch, error)) {
+func (c *Client) start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byte, owners []Owner, done func(*link.Batch, error)) Pending {
 	key, err := c.keys.keys().of(epoch)
 	if err != nil {
 		done(b, fmt.Errorf("%w: %w", err, ErrNotTried))
-		return
+		return Pending{}
 	}
 	if len(epoch.Shards) == 0 {
 		done(b, ErrNotTried)
-		return
+		return Pending{}
 	}
 	id, spend := key.spend(epoch, signed)
 	s, err := c.known.Load().shardOf(epoch, id)
@@ -289,4 +289,5 @@ func (c *Client) start(b *link.Batch, epoch manifest.LedgerEpoch, signed [32]byt
 			}
 		}()
 	}
+	return Pending{a}
 }
