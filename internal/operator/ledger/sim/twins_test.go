@@ -87,11 +87,9 @@ func (w *world) spenderAway(i int) {
 	seen[i] = core.Sighting{Run: m.process.replica.Run(), Mark: m.marks[i], Replacement: m.replacement, Number: m.process.number()}
 	w.emptyDisk(i)
 	w.crash(w.anyPeer(i))
-	voids := w.voids
 	w.later(300, func() {
 		for _, m := range w.machines {
-			// A spender that has missed a voiding has tests of its own.
-			if m.process != nil && w.voids == voids {
+			if m.process != nil {
 				m.process.show(seen)
 			}
 		}
