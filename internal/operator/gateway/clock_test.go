@@ -27,13 +27,13 @@ func TestWhatIsReadLateJoinsATickThatIsOverdue(t *testing.T) {
 		defer stop()
 		running.Go(func() { c.run(ctx, func() {}) })
 		var got []time.Duration
-		for _, read := range []time.Duration{1 * ms, 5 * ms, 8 * ms} {
+		for _, read := range []time.Duration{1 * ms, 6 * ms, 9 * ms} {
 			time.Sleep(time.Until(start.Add(read)))
 			at := c.nextGrid(0)
 			c.wake(newLoop(nil), at)
 			got = append(got, c.origin.Add(at.duration()).Sub(start))
 		}
-		if want := []time.Duration{4 * ms, 4 * ms, 14 * ms}; !slices.Equal(got, want) {
+		if want := []time.Duration{5 * ms, 5 * ms, 15 * ms}; !slices.Equal(got, want) {
 			t.Errorf("the chunks joined the ticks of %v, want %v", got, want)
 		}
 	})

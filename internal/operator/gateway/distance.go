@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/pace"
 )
 
 // A relay that knows how long an engine takes could tell a near seat from a far one by the time of an answer's first output.
@@ -22,8 +23,9 @@ const (
 	surveyEvery = time.Second
 	sampleLife  = 15 * time.Second
 	// One seat in outlierShare may be too far to wait for, and so is any beyond maxTrip, which is in another region.
+	// The paced chunks of all nearer seats come in time for the same step.
 	outlierShare = 20
-	maxTrip      = 10 * time.Millisecond
+	maxTrip      = 2 * pace.GatewayLag
 )
 
 // A distance is what is known of the way to one node.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link"
@@ -38,15 +39,22 @@ type outbox struct {
 	loop  *loop
 	relay link.Stream
 
-	unsent    *link.Buffer // leaves at sendAt; nil if there is nothing to send
+	unsent    *link.Buffer // has all left by sendAt; nil if there is nothing to send
 	sendAt    tick
-	notBefore tick // nothing leaves earlier
-	last      bool // unsent ends the response
+	sooner    []portion // of unsent, from its start, that leave before sendAt
+	notBefore tick      // nothing leaves earlier
+	last      bool      // unsent ends the response
 	closed    bool
 
 	congested bool        // the relay is behind with the answer
 	source    *nodeStream // of the answer; it gets credit only once the relay has been sent all that has come
 	credit    uploadCredit
+}
+
+// A portion is so many bytes that leave at one tick.
+type portion struct {
+	size int
+	at   tick
 }
 
 // A departure says when a node's bytes may leave for the relay.
@@ -73,6 +81,7 @@ func (o *outbox) holdUntilRefusalTime(from tick) {
 }
 
 // send queues the response's next bytes, and takes over their buffer.
+// They never leave early with bytes that wait ahead of them, since those of a near seat wait longer.
 func (o *outbox) send(sealed *link.Buffer, last bool, leave departure) {
 	at := max(leave.at, o.notBefore)
 	switch {
@@ -82,15 +91,28 @@ func (o *outbox) send(sealed *link.Buffer, last bool, leave departure) {
 	case o.unsent == nil:
 		o.unsent, o.last = sealed, last
 	default:
+		if leave.paced {
+			at = max(at, o.sendAt)
+		}
+		o.divideBefore(at)
 		o.unsent.Grow(len(sealed.B))
 		o.unsent.B, o.last = append(o.unsent.B, sealed.B...), last
 		sealed.Free()
-		if leave.paced || at >= o.sendAt {
+		if at == o.sendAt {
 			return
 		}
 	}
 	o.sendAt = at
 	o.loop.queue.add(at, write{o, writeData})
+}
+
+// divideBefore lets the bytes that are due before a tick keep their times. The rest leave at that tick.
+func (o *outbox) divideBefore(at tick) {
+	rest := len(o.unsent.B)
+	for _, p := range o.sooner {
+		rest -= p.size
+	}
+	o.sooner = slices.DeleteFunc(append(o.sooner, portion{rest, o.sendAt}), func(p portion) bool { return p.at >= at })
 }
 
 // cut resets the stream after what is queued, at a random tick. The cuts that one lost link causes are so mixed with those
@@ -109,7 +131,7 @@ func (o *outbox) close() {
 	o.closed = true
 	if o.unsent != nil {
 		o.unsent.Free()
-		o.unsent = nil
+		o.unsent, o.sooner = nil, nil
 	}
 	o.loop.underWay.Add(-1)
 }
@@ -118,8 +140,10 @@ func (o *outbox) close() {
 func (o *outbox) write(kind writeKind) {
 	switch kind {
 	case writeData:
-		if o.sendAt <= o.loop.now { // Otherwise this tick's bytes left with more urgent ones.
+		if o.sendAt <= o.loop.now {
 			o.flush()
+		} else {
+			o.flushPortions()
 		}
 	case writeCut:
 		if o.flush(); !o.closed {
@@ -130,13 +154,25 @@ func (o *outbox) write(kind writeKind) {
 	}
 }
 
+// flushPortions sends those that are due. There are none if this tick's bytes have left with more urgent ones.
+func (o *outbox) flushPortions() {
+	size := 0
+	for ; len(o.sooner) > 0 && o.sooner[0].at <= o.loop.now; o.sooner = o.sooner[1:] {
+		size += o.sooner[0].size
+	}
+	if size > 0 {
+		o.congested = o.relay.Send(o.loop.b, o.unsent.B[:size], false) || o.congested
+		o.unsent.B = slices.Delete(o.unsent.B, 0, size)
+	}
+}
+
 func (o *outbox) flush() {
 	if o.unsent == nil {
 		return
 	}
 	o.congested = o.relay.Send(o.loop.b, o.unsent.B, o.last) || o.congested
 	o.unsent.Free()
-	o.unsent = nil
+	o.unsent, o.sooner = nil, nil
 	o.creditNode()
 	if o.last {
 		o.close()

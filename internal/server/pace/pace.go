@@ -28,8 +28,8 @@ const (
 	// It adds to the user's wait, and journal/gateway-writes.md says what it hides.
 	FineStep = time.Millisecond
 	// GatewayLag is how far the gateways' grid lies behind the nodes'. It covers a node's
-	// tick and the way from another zone.
-	GatewayLag = 4 * time.Millisecond
+	// tick and the way from the farthest seat whose distance a gateway hides.
+	GatewayLag = 5 * time.Millisecond
 )
 
 // A Grid is the instants that lie Shift after each multiple of Every, by the wall clock.

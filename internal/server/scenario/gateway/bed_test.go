@@ -22,7 +22,7 @@ const (
 	firstRefusalTime = 20 * time.Millisecond
 	paceStep         = 10 * time.Millisecond
 	paceStride       = 30 * time.Millisecond
-	gatewayLag       = 4 * time.Millisecond
+	gatewayLag       = 5 * time.Millisecond
 	creditWait       = 20 * time.Millisecond
 	cutSpread        = 400 * time.Millisecond
 	maxUnanswered    = 2000

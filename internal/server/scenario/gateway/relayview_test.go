@@ -194,6 +194,23 @@ func expectSameForEachSeat(t *testing.T, seen []sighting) {
 	}
 }
 
+// expectEverySeatAtEachInstant fails if the time of a frame rules out a seat.
+func expectEverySeatAtEachInstant(t *testing.T, seen []sighting) {
+	t.Helper()
+	counts := map[time.Duration][cellSeats]int{}
+	for _, s := range seen {
+		after := s.at.Sub(seen[0].at)
+		count := counts[after]
+		count[s.seat]++
+		counts[after] = count
+	}
+	for after, count := range counts {
+		if slices.Contains(count[:], 0) {
+			t.Errorf("%v after the first frame, the seats had %v frames", after, count)
+		}
+	}
+}
+
 // expectOnGrid fails unless all the frames came a multiple of step apart.
 func expectOnGrid(t *testing.T, seen []sighting, step time.Duration) {
 	t.Helper()
@@ -240,7 +257,18 @@ func TestFirstOutputsAndEndsHideTheDistanceToTheirSeats(t *testing.T) {
 		seen := c.watch(2 * time.Second)
 		expectAlike(c.t, firsts(seen))
 		expectNoSeatInOrder(c.t, firsts(seen))
-		expectNoSeatInOrder(c.t, only(seen, func(s sighting) bool { return s.last }))
+		ends := only(seen, func(s sighting) bool { return s.last })
+		expectNoSeatInOrder(c.t, ends)
+		expectEverySeatAtEachInstant(c.t, ends)
+	})
+}
+
+// The nodes tick 6 ms after these questions, while the first outputs of near seats still wait at the gateway.
+func TestAChunkDoesNotLeaveWithAFirstOutputThatIsHeld(t *testing.T) {
+	simulateCell(t, 1100*time.Microsecond, func(c *cell) {
+		time.Sleep(time.Until(time.Now().Add(8 * time.Second).Truncate(paceStride).Add(14 * time.Millisecond)))
+		c.sendAll(c.askers(), question)
+		expectAlike(c.t, firsts(c.watch(paceStride)))
 	})
 }
 
