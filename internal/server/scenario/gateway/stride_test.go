@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,8 @@ func (p *phone) delays(c *call) (delays []time.Duration) {
 	return delays
 }
 
-func TestANodeWithAWrongClockSoonLosesLessThanAStepBeyondTheMargin(t *testing.T) {
+// afterAShift has judge look at the delays of an answer's chunks, for nodes that are behind by various times.
+func afterAShift(t *testing.T, judge func(t *testing.T, behind time.Duration, delays []time.Duration)) {
 	for behind := 500 * time.Microsecond; behind < paceStride; behind += 7 * time.Millisecond {
 		t.Run(fmt.Sprint(behind), func(t *testing.T) {
 			simulateUntapped(t, func(w *bed) {
@@ -64,14 +66,25 @@ func TestANodeWithAWrongClockSoonLosesLessThanAStepBeyondTheMargin(t *testing.T)
 				p := w.phone("second")
 				c := p.ask()
 				time.Sleep(2 * time.Second)
-				for _, delay := range p.delays(c)[1:12] {
-					if delay < behind+margin || delay >= behind+margin+paceStep {
-						w.t.Fatalf("chunks took %v", p.delays(c))
-					}
-				}
+				judge(w.t, behind, p.delays(c)[1:12])
 			})
 		})
 	}
+}
+
+func TestANodeWithAWrongClockSoonLosesLessThanAStepBeyondTheMargin(t *testing.T) {
+	afterAShift(t, func(t *testing.T, behind time.Duration, delays []time.Duration) {
+		if slices.Min(delays) < behind+margin || slices.Max(delays) >= behind+margin+paceStep {
+			t.Fatalf("chunks took %v", delays)
+		}
+	})
+}
+
+// The margin hides a node that is late, and costs every chunk a step. journal/strides.md has the other ways that were weighed.
+func TestKnownIssueAChunkWaitsAStepOrMoreAtItsGateway(t *testing.T) {
+	afterAShift(t, func(t *testing.T, behind time.Duration, delays []time.Duration) {
+		known.Issue(t, slices.Max(delays) >= behind+paceStep, "chunks took %v", delays)
+	})
 }
 
 // A relay that saw a node's answers fall behind together would know that they share a seat.
@@ -98,22 +111,48 @@ func TestOpenAnswersKeepTheirPaceWhenTheirNodeFallsAStepBehindOrCatchesUp(t *tes
 	}
 }
 
+// countDelays counts an answer's chunks by how long they took. For 400 ms they come so long after the gateway's tick.
+func (w *bed) countDelays(late time.Duration) map[time.Duration]int {
+	w.engine = stamps
+	p := w.phone("q")
+	c := p.ask()
+	time.Sleep(time.Second)
+	w.setDistance(0, gatewayLag+late)
+	time.Sleep(400 * time.Millisecond)
+	w.setDistance(0, 0)
+	time.Sleep(time.Second)
+	count := map[time.Duration]int{}
+	for _, delay := range p.delays(c)[1:] {
+		count[delay]++
+	}
+	return count
+}
+
+// onlyWaited reports whether the two or three late chunks left so long after the gateway's tick, and all the others as usual.
+func onlyWaited(count map[time.Duration]int, usual, late time.Duration) bool {
+	n := count[gatewayLag+late]
+	return len(count) == 2 && count[gatewayLag+usual] > 0 && n >= 2 && n <= 3
+}
+
+func TestAChunkThatMissesItsStrideWaitsOnlyAStep(t *testing.T) {
+	simulateUntapped(t, func(w *bed) {
+		if count := w.countDelays(time.Millisecond); len(count) != 1 || count[gatewayLag+paceStep] == 0 {
+			w.t.Errorf("chunks took %v", count)
+		}
+	})
+}
+
+func TestKnownIssueAChunkThatIsInTimeWaitsAsLongAsALateOne(t *testing.T) {
+	simulateUntapped(t, func(w *bed) {
+		count := w.countDelays(time.Millisecond)
+		known.Issue(w.t, !onlyWaited(count, 0, paceStep), "chunks took %v", count)
+	})
+}
+
 func TestAChunkThatIsLaterThanTheMarginWaitsOneStride(t *testing.T) {
 	simulateUntapped(t, func(w *bed) {
-		w.engine = stamps
-		p := w.phone("q")
-		c := p.ask()
-		time.Sleep(time.Second)
-		w.setDistance(0, gatewayLag+margin+time.Millisecond)
-		time.Sleep(400 * time.Millisecond)
-		w.setDistance(0, 0)
-		time.Sleep(time.Second)
-		count := map[time.Duration]int{}
-		for _, delay := range p.delays(c)[1:] {
-			count[delay]++
-		}
-		if late := count[gatewayLag+margin+paceStride]; len(count) != 2 || count[gatewayLag+margin] == 0 || late < 2 || late > 3 {
-			w.t.Errorf("chunks took %v", p.delays(c))
+		if count := w.countDelays(margin + time.Millisecond); !onlyWaited(count, margin, margin+paceStride) {
+			w.t.Errorf("chunks took %v", count)
 		}
 	})
 }
