@@ -194,14 +194,22 @@ func TestALogThatLostEveryDiskIsRestoredFromItsArchive(t *testing.T) {
 	f.audit()
 }
 
-// Servers of the last release are replaced one at a time. After each role that deals with
-// seats a node crashes, and after each server the whole fleet is live and answers.
 func TestServersOfTwoReleasesRunOneFleet(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds the last release")
+		t.Skip("builds two releases")
 	}
 	t.Parallel()
-	old := buildCommit(t, lastRelease)
+	for _, release := range []string{thirdRelease, lastRelease} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			replaceServers(t, buildCommit(t, release))
+		})
+	}
+}
+
+// replaceServers replaces an old program's servers one at a time. After each role that deals with
+// seats a node crashes, and after each server the whole fleet is live and answers.
+func replaceServers(t *testing.T, old string) {
 	for name, order := range map[string][]mtls.Role{
 		"the log first": {mtls.Log, mtls.Witness, mtls.Ledger, mtls.Issuer, mtls.Platform, mtls.Gateway, mtls.Relay},
 		"the log last":  {mtls.Relay, mtls.Gateway, mtls.Platform, mtls.Issuer, mtls.Ledger, mtls.Witness, mtls.Log},

@@ -16,7 +16,7 @@ func TestTheLastReleasesServersReadNewFolders(t *testing.T) {
 		t.Skip("builds a release")
 	}
 	t.Parallel()
-	program, f := buildCommit(t, "dd575e06"), prepareFleet(t, 1)
+	program, f := buildCommit(t, lastRelease), prepareFleet(t, 1)
 	for _, m := range must(topology.Load(f.Topology())).Machines {
 		lock := must(daemon.LockDir(f.Path("data", m.Name)))
 		server := exec.CommandContext(t.Context(), program, string(m.Role), "--config", f.Config(m.Name))

@@ -29,12 +29,12 @@ func (p *phone) askPool(name string) (d blindlot.Details) {
 	return d
 }
 
-func TestTheLastReleasesFleetGainsPoolsAndItsPhonesAreStillAnswered(t *testing.T) {
+func TestTheThirdReleasesFleetGainsPoolsAndItsPhonesAreStillAnswered(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds a release")
 	}
 	takeTurn(t)
-	old, f := buildCommit(t, lastRelease), newFleet(t)
+	old, f := buildCommit(t, thirdRelease), newFleet(t)
 	f.startWith(exec.Command(old, "up", "--dir", f.dir, "--nodes", "3"))
 	stays, updates := f.phone(), f.phone()
 	oldAsk := func(p *phone) error {

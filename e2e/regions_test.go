@@ -69,14 +69,14 @@ func (f *fleet) createWithOldKeys(program string) {
 	}
 }
 
-func TestTheLastReleasesFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) {
+func TestTheThirdReleasesFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds a release")
 	}
 	takeTurn(t)
 	const euSeat, usSeat, euGateway, usGateway = 0, 1, 0, 3
 	usHome := pool.TagOf("us", "eu")
-	old, f := buildCommit(t, lastRelease), newFleet(t)
+	old, f := buildCommit(t, thirdRelease), newFleet(t)
 	f.createWithOldKeys(old)
 	f.startWith(exec.Command(old, "up", "--dir", f.dir))
 	stays := f.phone().with(nil)
@@ -105,7 +105,7 @@ func TestTheLastReleasesFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) {
 	wantProblem(t, "that one again", after.offer(usGateway+1, usSeat, theirs), problem.TokenSpent)
 	f.audit()
 
-	// The first region's gateway and ledger go back to the last release, which would take any token for its own.
+	// The first region's gateway and ledger go back to the third release, which would take any token for its own.
 	downgraded := append(f.serversIn("eu", mtls.Ledger), "gateway-1")
 	f.kill(downgraded...)
 	for _, name := range downgraded {

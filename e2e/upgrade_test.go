@@ -17,8 +17,8 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// An upgrade of servers from the first release passes through the last.
-const firstRelease, secondRelease, lastRelease = "65151fa", "04e153e", "68e117b"
+// An upgrade of servers from the first release passes through the third, which knows no pools or regions.
+const firstRelease, secondRelease, thirdRelease, lastRelease = "65151fa", "04e153e", "68e117b", "dd575e06"
 
 // An overview is part of what "status --json" prints.
 type overview struct {
@@ -64,7 +64,7 @@ func TestTheFirstReleasesClientIsAnsweredThroughAnUpgrade(t *testing.T) {
 		t.Skip("builds two releases")
 	}
 	takeTurn(t)
-	old, last, f := buildRelease(t), buildCommit(t, lastRelease), newFleet(t)
+	old, third, f := buildRelease(t), buildCommit(t, thirdRelease), newFleet(t)
 	before := spawn(t, exec.Command(old, "up", "--dir", f.dir, "--nodes", "4"), filepath.Join(t.TempDir(), "up.txt"))
 	stays, updates := f.phone(), f.phone()
 	oldAsk := func(p *phone) error {
@@ -85,34 +85,34 @@ func TestTheFirstReleasesClientIsAnsweredThroughAnUpgrade(t *testing.T) {
 		f.awaitLive(4)
 		ok(t, oldAsk(stays))
 	}
-	startLast := func() {
+	startThird := func() {
 		output := filepath.Join(t.TempDir(), "up.txt")
-		f.up = spawn(t, exec.Command(last, "up", "--dir", f.dir), output)
+		f.up = spawn(t, exec.Command(third, "up", "--dir", f.dir), output)
 		eventually(t, func() error {
 			said := "\n" + string(must(os.ReadFile(output)))
 			return unless(strings.Contains(said, "\nready"), "up is not ready: %s", said)
 		})
 		started()
 	}
-	runLast := func(args ...string) (lastLine string) {
-		out, err := exec.CommandContext(t.Context(), last, args...).Output()
+	runThird := func(args ...string) (lastLine string) {
+		out, err := exec.CommandContext(t.Context(), third, args...).Output()
 		if err != nil {
-			t.Fatalf("the last release's %v: %v: %s", args, err, out)
+			t.Fatalf("the third release's %v: %v: %s", args, err, out)
 		}
 		lines := strings.Split(strings.TrimSpace(string(out)), "\n")
 		return lines[len(lines)-1]
 	}
-	startLast()
+	startThird()
 
-	// The operator provisions with the last release's program, and rolls out its node.
+	// The operator provisions with the third release's program, and rolls out its node.
 	f.up.stop(syscall.SIGTERM)
 	var top map[string]any // The present Topology may have fields that the last release lacks.
 	ok(t, json.Unmarshal(must(os.ReadFile(f.Topology())), &top))
 	top["controller"] = map[string]string{"drain": "200ms"}
 	ok(t, configfile.Save(f.Topology(), top))
-	runLast("provision", "machines", "--topology", f.Topology(), "--dir", f.dir, "--party", string(provision.Operator))
-	startLast()
-	runLast("release", "rollout", "--dir", f.dir, runLast("release", "publish", "--dir", f.dir, "--binary", last+"-node"))
+	runThird("provision", "machines", "--topology", f.Topology(), "--dir", f.dir, "--party", string(provision.Operator))
+	startThird()
+	runThird("release", "rollout", "--dir", f.dir, runThird("release", "publish", "--dir", f.dir, "--binary", third+"-node"))
 
 	// The same follows with the present ones.
 	f.up.stop(syscall.SIGTERM)
@@ -131,10 +131,10 @@ func TestTheFirstReleasesClientIsAnsweredThroughAnUpgrade(t *testing.T) {
 	}
 }
 
-// A fleet may still run a node that is older than its servers. Today's serve the last release's, and say why they refuse older ones.
+// A fleet may still run a node that is older than its servers. Today's serve the last two releases', and say why they refuse older ones.
 func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds three releases")
+		t.Skip("builds four releases")
 	}
 	t.Parallel()
 	for _, c := range []struct {
@@ -144,6 +144,7 @@ func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 	}{
 		{firstRelease, false, "up.txt", "takes only envelopes of version 1: roll out a newer one"},
 		{secondRelease, true, "logs/platform-1.log", "too old to front a model server: roll out a newer one"},
+		{thirdRelease, true, "", ""},
 		{lastRelease, true, "", ""},
 	} {
 		t.Run(c.commit, func(t *testing.T) {
