@@ -15,6 +15,8 @@ import (
 type Machine interface {
 	// Dial opens a stream, which is a sock.SimulatedConn. If the peer is one that starts on demand, Dial may succeed after ctx has ended.
 	Dial(ctx context.Context, addr string) (net.Conn, error)
+	// Dormant reports whether the peer starts on demand, and has yet to.
+	Dormant(addr string) bool
 	// Listen returns a listener whose streams are such too.
 	Listen(addr string) (net.Listener, error)
 	ListenPacket(addr string) (net.PacketConn, error)

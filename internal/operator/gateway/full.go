@@ -51,7 +51,10 @@ func (c *census) add(s *seat) {
 	if c.known++; !s.listed.Load() {
 		return
 	}
-	c.listed++
+	if c.listed++; s.dormant.Load() {
+		c.reached, c.serving = c.reached+1, c.serving+1
+		return
+	}
 	if s.connected() != nil || s.formers.connected() != nil {
 		c.reached++
 	}

@@ -47,8 +47,6 @@ type Config struct {
 	Ledger  ledger.ClientConfig `json:"ledger"`
 	// Peers are the region's other gateways. While the log is down, a gateway with an empty disk gets keys and nodes' addresses from them.
 	Peers []serve.Endpoint `json:"peers,omitempty"`
-	// NodesOnDemand is for a simulation whose nodes start only when they are drawn, which would pass for a cold start. No file can set it.
-	NodesOnDemand bool `json:"-"`
 }
 
 // Validate reports a missing key.
@@ -63,8 +61,7 @@ type gateway struct {
 	*router
 	relays link.Group
 
-	coldStarts bool
-	draining   atomic.Bool
+	draining atomic.Bool
 }
 
 // Run serves until ctx ends, and then finishes the open requests.
@@ -92,7 +89,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return err
 	}
 	defer port.socket.Close()
-	g := &gateway{coldStarts: !cfg.NodesOnDemand}
+	g := new(gateway)
 	if g.router, err = newRouter(held, newSeats(id, log, port, env), spender, env); err != nil {
 		return err
 	}
@@ -175,7 +172,7 @@ func (g *gateway) announce(ctx context.Context) {
 	ticker := periodic.NewTicker(ctx, fitnessPoll)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
-		g.seats.judgePools(g.ledger.Full(), g.coldStarts)
+		g.seats.judgePools(g.ledger.Full())
 		g.relays.SampleBacklog()
 		g.relays.Announce()
 		<-ticker.C

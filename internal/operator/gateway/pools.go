@@ -28,11 +28,11 @@ type poolRoom struct {
 func (s *seats) poolOf(seat attest.Seat) *poolRoom { return &s.pools.each[s.region.placeOf(seat)] }
 
 // judgePools takes the share of the ledger that is full. It must be called in each admit.Tick.
-func (s *seats) judgePools(ledgerFull float64, coldStarts bool) {
+func (s *seats) judgePools(ledgerFull float64) {
 	least, short, listed, now := float64(hop.LongFull), false, false, time.Now()
 	for place, c := range s.census() {
 		p, full := &s.pools.each[place], max(float64(c.full)/float64(max(c.serving, 1)), ledgerFull)
-		if coldStarts && p.coldStart.observe(c, now) {
+		if p.coldStart.observe(c, now) {
 			full = hop.LongFull
 		}
 		if c.listed > 0 {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/machine"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -40,6 +41,8 @@ type seat struct {
 	tried   atomic.Bool
 	refused atomic.Bool   // the gateway has logged why it refuses the present node
 	wanted  chan struct{} // hastens the next dial
+	// dormant says that the present dial is to a simulated node, which starts as soon as it is asked.
+	dormant atomic.Bool
 
 	unanswered unanswered
 
@@ -109,6 +112,7 @@ func (s *seat) hasten() {
 
 func (s *seat) attempted() {
 	s.tried.Store(true)
+	s.dormant.Store(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dialled = time.Time{}
@@ -140,6 +144,10 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 // connect follows the node at the seat's address until the connection ends, or the node vacates the seat.
 func (s *seat) connect(ctx context.Context, all *seats) {
 	done := all.turnToDial()
+	if m := machine.Of(ctx); m != nil && m.Dormant(s.addr) {
+		s.dormant.Store(true)
+		all.counted.outdated.Store(true)
+	}
 	dialing, cancel := context.WithTimeout(ctx, all.dialLimit())
 	s.mu.Lock()
 	s.dialled, s.hangUp = time.Now(), cancel

@@ -181,6 +181,14 @@ func (m *Machine) HeldDials() int {
 	return m.heldDials
 }
 
+// Dormant implements machine.Machine.
+func (m *Machine) Dormant(addr string) bool {
+	m.net.mu.Lock()
+	defer m.net.mu.Unlock()
+	to, err := m.resolve(addr)
+	return err == nil && m.net.onDemand[to.Addr()] != nil
+}
+
 // Listen implements machine.Machine.
 func (m *Machine) Listen(addr string) (net.Listener, error) {
 	m.net.mu.Lock()

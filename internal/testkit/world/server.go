@@ -239,7 +239,7 @@ func (w *World) newGateway(i int) *Server {
 	s := w.newServer(gatewayName(i))
 	cfg := gateway.Config{
 		Config: w.common(mtls.Gateway, s.Name, i), KeySeed: w.file("gateway.seed", hex.AppendEncode(nil, w.GatewaySeed[:])),
-		Mirror: w.mirrorConfig(), Ledger: w.Ledgers[i/w.config.Gateways].client, NodesOnDemand: w.config.OnDemand,
+		Mirror: w.mirrorConfig(), Ledger: w.Ledgers[i/w.config.Gateways].client,
 	}
 	cfg.Listen, s.certified = s.Addr(), s.Name
 	s.config, s.run = cfg, func(ctx context.Context, env serve.Env) error { return gateway.Run(ctx, cfg, env) }
