@@ -18,4 +18,14 @@ The known issues in `phone/scenario` reported a pass because `synctest.Test` dro
 In one CI run with six drills at once, beside other work and on a host that stole 30% of the time, three drills failed: the generator ran up to 8 s late, and a bare trip's p99 was 245 ms or more.
 Played three at once, with 20 to 28% stolen, that trip took under 75 ms and all passed. CI now plays four at once. No workload or limit changed.
 
-**Still eased.** The test bed turns the cold start's logic off for its largest stories, by `NodesOnDemand`. An independent reading, by a model, also counts as eased that CI plays four drills at once in place of six, gives `sick-machines.json` its own cores, and gives `overload.json` 20 cores where it missed its goodput on four. `TestTokens` now expects a failed question after a restore that leaves no trace.
+**Still eased.** An independent reading, by a model, counts as eased that CI plays four drills at once in place of six, gives `sick-machines.json` its own cores, and gives `overload.json` 20 cores where it missed its goodput on four. `TestTokens` now expects a failed question after a restore that leaves no trace.
+
+## After that reading
+
+| Test | Now |
+|---|---|
+| The test bed's largest stories turned the cold start's rules off | The switch is gone. A node that starts on demand counts as serving until it does, so those stories play the rules, and their gateway no longer tells relays that it reaches few nodes. No test had to change |
+| `spenderAway`, in the ledger's simulation, never returned after a voiding | It always returns. 13,500 schedules of three replicas and 4,500 of five passed, and 1,000 of old disks and absent spenders |
+| `TestOnlyItsOwnerCanRepeatAClaim` restarts the shard before a rival asks | Without that, a rival can win the third replica's vote, a refill passes it on, and the owner alone is refused. One new test forces that order and is expected to fail. Another shows that the rival never wins, and that both owners together do. Letting a quorum of known votes overrule the rest was not built: a replica that has lost a disk can have voted for two owners |
+| Two tests of a chunk's delay had taken the margin into their limits | Their first forms are expected to fail, since the margin and those limits exclude each other. A chunk that misses its tick by 1 ms again must wait only a step. The gateway's lag, from which they count, [is now 5 ms](bugs/far-seat-ends-a-stride-later.md) |
+| The upgrade tests took `68e117b` for the last release | Servers of both it and `dd575e06` are replaced one at a time, and both nodes must serve. The tests of gaining pools and regions keep `68e117b`, which has neither, and are now named `TestTheThirdReleasesFleet…` |
