@@ -147,11 +147,12 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 			continue
 		}
 		c.readMeters()
-		switch action := c.machine.Next(now.Steady, c.facts(now)).(type) {
+		facts := c.facts(now)
+		switch action := c.machine.Next(now.Steady, facts).(type) {
 		case question.Draw:
 			c.draw()
 		case question.Move:
-			c.move(action.Reserve)
+			c.move(action.Reserve, facts.View.Leaves)
 		case question.Admit:
 			c.admit(now, action.Bundle)
 		case question.TakeToken:

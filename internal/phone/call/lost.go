@@ -155,10 +155,9 @@ func (c *Call) probeOthers(now Time) (unheard bool) {
 		d.since, d.excused, r.troubled = now.Steady, d.misses, cmp.Or(r.troubled, now.Steady)
 	}
 	for _, other := range c.device.regions.allowed {
-		own := other.Home == r.region.Home
-		if (!own || other.Home != r.viewsFrom.Home) && !c.device.regions.heardSince(d.since, other) {
+		if (other.Home != r.region.Home || other.Home != r.viewsFrom.Home) && !c.device.regions.heardSince(d.since, other) {
 			unheard = true
-			c.probe(now, other, own || slices.ContainsFunc(r.others, func(o Region) bool { return o.Home == other.Home }))
+			c.probe(now, other, true)
 		}
 	}
 	return unheard
@@ -220,24 +219,19 @@ func (c *Call) probe(now Time, r Region, regains bool) {
 }
 
 // Probed takes a probe's reply, by which calls are routed but nothing is drawn.
-// If it returns true, the driver must Regain the region in the stored state.
+// The driver calls it within an update of st, so that no call finds the region answering and yet lost.
 // A region whose view has expired, or is behind the device's, is cut off from the log, and could serve no question.
-func (d *Device) Probed(now Time, p Probe, o *Offer) (regained bool) {
+func (d *Device) Probed(now Time, st *device.State, p Probe, o *Offer) {
 	d.regions.replied = now.Steady
 	shown, err := d.verifier.VerifyCosigned(d.latest.memory, o.Data, now.Wall)
 	if err != nil {
-		return false
+		return
 	}
 	put(&d.regions.heard, p.Region, now.Steady)
 	if last := d.regions.shown; last == nil || last.Checkpoint().Size <= shown.Drawable().Checkpoint().Size {
 		d.regions.shown = shown.Drawable()
 	}
-	return p.regains && slices.ContainsFunc(d.regions.lost, func(l device.Loss) bool { return l.Of(p.Region) })
-}
-
-// Regain lets new chats be drawn in a region again.
-func (d *Device) Regain(st *device.State, region string) {
-	st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Of(region) })
+	st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return p.regains && l.Of(p.Region) })
 	d.regions.lost = slices.Clone(st.Lost) // A call that waits for a silent region makes no Update.
 }
 

@@ -167,6 +167,9 @@ func (c *Call) reroute(s *Snapshot) {
 	if viewsFrom.Home != r.viewsFrom.Home && (!r.troubled.IsZero() || c.isLost(r.viewsFrom.Name) || c.machine.Misses() > 0) {
 		c.machine.TryAgain() // A probe or another call has found a better region.
 	}
+	if c.token.home != to.Home {
+		c.dropToken()
+	}
 	if to.Home != r.region.Home || viewsFrom.Home != r.viewsFrom.Home && viewsFrom.Home == to.Home {
 		r.doubt = doubt{misses: c.machine.Misses()}
 	}
@@ -175,8 +178,5 @@ func (c *Call) reroute(s *Snapshot) {
 		if other.Home != to.Home && c.goal != question.Issue {
 			r.others = append(r.others, other)
 		}
-	}
-	if c.token.home != to.Home {
-		c.dropToken()
 	}
 }

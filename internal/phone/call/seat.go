@@ -208,15 +208,16 @@ func (c *Call) drawForLater() {
 	})
 }
 
-// move pays for another seat, if the budget allows.
-func (c *Call) move(reserve int) {
+// move pays for another seat, if the budget allows. leaves is as in the View by which that was decided.
+func (c *Call) move(reserve int, leaves bool) {
 	var (
 		to              = c.seat.seating
 		l               lot
 		may, wait, paid bool
 	)
 	c.updateDraws(func(now Time, draws *draw.State, stored *Snapshot) {
-		if stored.recent(now.Wall) {
+		// A probe or another call may have changed the pool since the Machine looked, and then it must look again.
+		if stored.recent(now.Wall) && c.describe(stored, now.Wall).Leaves == leaves {
 			l = c.lot(stored)
 		}
 		if l.from != nil {

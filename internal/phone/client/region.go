@@ -52,11 +52,9 @@ func (r *run) home() pool.Tag { return r.call.Region().Home }
 func (r *run) probe(p call.Probe) {
 	c := r.client
 	r.sendAside(p.Request, p.Limit, func(ctx context.Context, o *call.Offer) {
-		if askDevice(c, func(now call.Time) bool { return c.device.Probed(now, p, o) }) {
-			_ = device.Update(ctx, c.opts.Storage, func(st *device.State) error { // or the next probe does it
-				c.with(func(call.Time) { c.device.Regain(st, p.Region) })
-				return nil
-			})
-		}
+		_ = device.Update(ctx, c.opts.Storage, func(st *device.State) error { // or the next probe does it
+			c.with(func(now call.Time) { c.device.Probed(now, st, p, o) })
+			return nil
+		})
 	})
 }

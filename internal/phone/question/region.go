@@ -52,10 +52,14 @@ func (m *Machine) RegionLost() {
 func (m *Machine) Postpone(until time.Time) { m.backOff.until = until }
 
 // Rerouted reports that the call's region has changed. Any token that the question has or awaits is worth nothing there,
-// and the last region's faults say nothing of its seat.
+// and the last region's replies, past or still to come, say nothing of its seat.
 func (m *Machine) Rerouted() {
 	if m.token == ordered {
 		m.tokens--
 	}
 	m.token, m.seat.leaving = noToken, false
+	if s := &m.seat; !s.held {
+		m.drop(func(r *request) bool { return r.need != ViewOnly && r.need != Opinion })
+		s.lookedUp, s.excused, s.strikes, s.misses, s.cached = false, false, 0, 0, s.bundle != nil
+	}
 }
