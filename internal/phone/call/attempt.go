@@ -55,9 +55,19 @@ func (c *Call) UnusedTokens() []device.Token {
 }
 
 // dropToken follows a change of the call's region, where its token is worth nothing.
-func (c *Call) dropToken() {
-	c.dropped, c.token = c.UnusedTokens(), heldToken{home: c.route.region.Home}
+func (c *Call) dropToken(home pool.Tag) {
+	c.dropped, c.token = c.UnusedTokens(), heldToken{home: home}
 	c.machine.Rerouted()
+}
+
+// Retake gives the driver back an unused token that the call had when it was last in its present region.
+func (c *Call) Retake() (t device.Token, ok bool) {
+	i := slices.IndexFunc(c.dropped, func(t device.Token) bool { return wallet.HomeOf(t) == c.token.home })
+	if i >= 0 {
+		t = c.dropped[i]
+		c.dropped = slices.Delete(c.dropped, i, i+1)
+	}
+	return t, i >= 0
 }
 
 // Listed reports whether a token that has not left may still do so, under the newest manifest.

@@ -203,15 +203,21 @@ func (c *Call) wait(w question.Wait) (until time.Time) {
 		c.phase = backingOff
 		c.device.backingOff++
 	}
-	if due := c.route.doubt.due; !due.IsZero() && !c.machine.Hearing() && (until.IsZero() || due.Before(until)) {
-		until = due
+	if !c.machine.Hearing() {
+		until = sooner(until, c.route.doubt.due)
 	}
 	for _, r := range c.requests.open {
-		if !r.nextSign.IsZero() && (until.IsZero() || r.nextSign.Before(until)) {
-			until = r.nextSign
-		}
+		until = sooner(until, r.nextSign)
 	}
-	return until
+	return sooner(until, c.route.doubt.again)
+}
+
+// sooner takes zero for never.
+func sooner(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
 }
 
 func (c *Call) finish(err error) Done {
@@ -240,8 +246,8 @@ func (c *Call) facts(now Time) question.Facts {
 		Relays:       len(c.route.region.Relays),
 		Elsewhere:    len(c.route.others) > 0,
 		Redraws:      c.seat.redraws,
-		EmptyWallet:  stock.Empty && !stock.Spare,
-		FirstContact: stock.FirstContact,
+		EmptyWallet:  stock.Empty && !stock.Spare || c.route.seeksToken, // so that it names its seat to no other region
+		FirstContact: stock.FirstContact && !c.route.seeksToken,
 		Trip:         c.driver.Trip(),
 		NoAcks:       within(stockLasts, d.routes.missedAck, now),
 		Strained:     within(strainLasts, d.routes.overloaded, now),

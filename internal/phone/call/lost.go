@@ -38,6 +38,7 @@ type doubt struct {
 	asked              []string // the servers that it has probed, the longest ago first
 	// since is when the call first probed. due is when the region will count as lost, or zero while too little speaks against it.
 	since, due time.Time
+	again      time.Time // when to probe once more, or zero. A probe may be lost, and a silent region's misses come seconds apart
 }
 
 func (c *Call) misses() int { return c.machine.Misses() + c.route.doubt.atIssuers }
@@ -68,7 +69,7 @@ func (c *Call) mayEnter(now Time, l lot) (may, wait bool) {
 		r.entering = time.Time{}
 		return true, false
 	}
-	if c.probe(now, to, !slices.Contains(r.left, to.Name)); c.isLost(to.Name) {
+	if c.probe(now, to); c.isLost(to.Name) {
 		return false, false
 	}
 	if r.entering = cmp.Or(r.entering, now.Steady); now.Steady.Sub(r.entering) >= c.probeLimit() {
@@ -91,6 +92,9 @@ func (c *Call) judgeRegion(now Time) {
 		d.misses = misses
 		c.weighMiss(now)
 	}
+	if !d.again.IsZero() && !now.Steady.Before(d.again) {
+		c.probeOthers(now)
+	}
 	if len(c.route.others) == 0 {
 		d.due = time.Time{}
 	}
@@ -106,6 +110,7 @@ func (c *Call) loseRegion(now Time) {
 	if !c.device.regions.heardSince(r.doubt.since, r.viewsFrom) {
 		lost = append(lost, r.viewsFrom.Name)
 	}
+	r.seeksToken = r.doubt.atIssuers > 0 && c.seat.seating.Kind != draw.None && c.machine.Attempts() == 0
 	r.doubt = doubt{misses: c.machine.Misses()}
 	c.enqueue(&Update{call: c, change: func(_ Time, st *device.State, _ *Snapshot) *Snapshot {
 		for _, name := range lost {
@@ -117,7 +122,7 @@ func (c *Call) loseRegion(now Time) {
 		}
 		return nil
 	}, then: func(_ Time, err error) {
-		if err == nil {
+		if err == nil && !r.seeksToken {
 			c.machine.RegionLost()
 		}
 	}})
@@ -154,13 +159,14 @@ func (c *Call) probeOthers(now Time) (unheard bool) {
 	if d.since.IsZero() {
 		d.since, d.excused, r.troubled = now.Steady, d.misses, cmp.Or(r.troubled, now.Steady)
 	}
+	d.again = time.Time{}
 	for _, other := range c.device.regions.allowed {
 		if (other.Home != r.region.Home || other.Home != r.viewsFrom.Home) && !c.device.regions.heardSince(d.since, other) {
-			unheard = true
-			c.probe(now, other, true)
+			d.again = now.Steady.Add(max(probeGap, 3*c.driver.Trip(), now.Steady.Sub(d.since)))
+			c.probe(now, other)
 		}
 	}
-	return unheard
+	return !d.again.IsZero()
 }
 
 func (rs *regions) heardSince(t time.Time, regions ...Region) bool {
@@ -201,19 +207,19 @@ type Probe struct {
 	Request *Request
 	Region  string
 	Limit   time.Duration
-	regains bool // the call could use the region, and wants more than its view
+	regains bool // a reply ends any loss, since it is not this call that has found the region lost
 }
 
 // probeLimit leaves a probe twice the three round trips of a new connection.
 func (c *Call) probeLimit() time.Duration { return max(FarewellLimit, 6*c.driver.Trip()) }
 
-func (c *Call) probe(now Time, r Region, regains bool) {
+func (c *Call) probe(now Time, r Region) {
 	if rs := &c.device.regions; now.Steady.Sub(rs.probed[r.Name]) >= probeGap {
 		put(&rs.probed, r.Name, now.Steady)
 		if x := c.Aside(now, question.ViewOnly); x != nil {
 			x.Server = c.choose(now, r.ViewSources(), "", c.route.doubt.asked)
 			c.route.doubt.asked = putLast(c.route.doubt.asked, x.Server)
-			c.enqueue(Probe{x, r.Name, c.probeLimit(), regains})
+			c.enqueue(Probe{x, r.Name, c.probeLimit(), !slices.Contains(c.route.left, r.Name)})
 		}
 	}
 }
@@ -243,7 +249,7 @@ func (c *Call) retryLost(now Time, st *device.State) {
 		for i, l := range st.Lost {
 			if l.Of(r.Name) && !within(retryLost, l.Tried, now) {
 				st.Lost[i].Tried = now.Wall
-				c.probe(now, r, true)
+				c.probe(now, r)
 			}
 		}
 	}

@@ -133,7 +133,9 @@ type route struct {
 	left              []string  // the regions that the call has found lost
 	passedOver        []string  // see mayEnter
 	entering          time.Time // when mayEnter began to wait, or zero
-	troubled          time.Time // when it first probed since it last made progress, or zero
+	// seeksToken says that the seat's issuers have failed the call. It asks those of another region, and pays to go there only with a token.
+	seeksToken bool
+	troubled   time.Time // when it first probed since it last made progress, or zero
 }
 
 // Region returns the call's present region.
@@ -146,7 +148,12 @@ func (c *Call) Stay(home pool.Tag) { c.route.region.Home = home }
 func (c *Call) reroute(s *Snapshot) {
 	rs, r := &c.device.regions, &c.route
 	choices := rs.choices(s, c.question.Model, c.isLost)
-	to, seated := choices[0], c.seat.seating.Kind != draw.None
+	if r.seeksToken && c.token.state == tokenUnused {
+		r.doubt = doubt{}
+		defer c.machine.RegionLost() // once the call is back in its seat's region
+	}
+	r.seeksToken = r.seeksToken && c.token.state == noToken && !c.isLost(choices[0].Name)
+	to, seated := choices[0], c.seat.seating.Kind != draw.None && !r.seeksToken
 	allowed := rs.under(s.root)
 	if i := slices.IndexFunc(allowed, func(a Region) bool { return a.Home == r.region.Home }); i >= 0 && (seated || c.goal == question.Issue) {
 		to = allowed[i]
@@ -168,7 +175,7 @@ func (c *Call) reroute(s *Snapshot) {
 		c.machine.TryAgain() // A probe or another call has found a better region.
 	}
 	if c.token.home != to.Home {
-		c.dropToken()
+		c.dropToken(to.Home)
 	}
 	if to.Home != r.region.Home || viewsFrom.Home != r.viewsFrom.Home && viewsFrom.Home == to.Home {
 		r.doubt = doubt{misses: c.machine.Misses()}

@@ -247,7 +247,7 @@ func (c *Call) move(reserve int, leaves bool) {
 func (c *Call) hold(seating draw.Seating, kind DrawKind) {
 	first := c.seat.draws == 0
 	c.leaveSeat()
-	c.seat.seating = seating
+	c.seat.seating, c.route.seeksToken = seating, false
 	c.seat.sealed = c.seat.left[seating.Seat]
 	c.seat.draws++
 	c.notify(Draw{Kind: kind, Seat: seating.Seat, LiveSeats: int(seating.Live)})

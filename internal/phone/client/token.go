@@ -90,6 +90,11 @@ func (r *run) takeToken(action call.TakeToken) {
 	if p.stopWaiting(); p.spare != nil && wallet.HomeOf(p.spare.Token) != r.home() {
 		p.strays, p.spare = append(p.strays, p.spare.Token), nil
 	}
+	if p.spare == nil {
+		if t, ok := r.call.Retake(); ok {
+			p.spare = &taken{Token: t}
+		}
+	}
 	refiller := c.refiller(r.home())
 	if action.FromIssuer && p.spare == nil {
 		ctx, cancel := r.storageContext()

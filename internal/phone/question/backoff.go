@@ -108,7 +108,7 @@ func (m *Machine) waitForSeat(now time.Time, f Facts) {
 		m.backOff.until = now.Add(min(wait, nextResume))
 		return
 	case m.seat.strikes > 0 && m.amongTheDead(now):
-		wait = min(wait, evictionPoll, m.moves.firstStrike.Add(timing.Eviction).Sub(now))
+		wait = min(wait, evictionPoll, m.moves.evictedBy.Sub(now))
 	case m.seat.strikes > 0 || f.View.Bars || left == 0:
 	case m.attempts == 1 && m.backOff.failures == 1:
 		// The seat was busy, and the next message may join its long queue.

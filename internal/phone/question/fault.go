@@ -28,7 +28,7 @@ const (
 // moves is what a question remembers from seat to seat.
 type moves struct {
 	count          int
-	firstStrike    time.Time // against any seat
+	evictedBy      time.Time // until then, the first dead seat that it met may be one of many
 	engineFailures int
 }
 
@@ -84,7 +84,7 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 	if id != 0 && fault.Cause >= Seat {
 		m.backOff.disprove(Offline, OldView)
 	}
-	m.seat.excused = fault.Starting || fault.Cause == Overloaded
+	m.seat.excused = fault.Starting || fault.Cause == Overloaded || fault.Cause == Offline && m.seat.excused
 	if r.need == Part && fault.Cause != Final {
 		m.failPart(now, f, r, fault)
 		return
@@ -177,8 +177,10 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		m.giveUp()
 		return
 	}
-	if m.moves.firstStrike.IsZero() {
-		m.moves.firstStrike = now
+	if m.moves.evictedBy.IsZero() {
+		if m.moves.evictedBy = now.Add(timing.Eviction); f.Elsewhere {
+			m.moves.evictedBy = now.Add(2 * timing.Eviction) // which leaves time to find the region lost
+		}
 	}
 	m.strike(now)
 
@@ -195,6 +197,7 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 	case m.seat.strikes < needed && !f.View.Bars:
 		m.backOff.count(now, fault)
 	case m.amongTheDead(now):
+		m.seat.misses++ // The whole pool may be dead.
 		m.leave(1)
 	default:
 		m.leave(0)
@@ -246,7 +249,7 @@ func (m *Machine) leave(reserve int) {
 // amongTheDead reports whether the question has just met dead seats in a row, as when a zone is lost.
 // It then keeps its last redraw for the manifest that drops them.
 func (m *Machine) amongTheDead(now time.Time) bool {
-	return m.moves.count > 0 && now.Sub(m.moves.firstStrike) < timing.Eviction
+	return m.moves.count > 0 && now.Before(m.moves.evictedBy)
 }
 
 // awaitsEviction reports whether another draw from the same manifest is too likely to be wasted.

@@ -243,7 +243,7 @@ func (m *Machine) planMove(now time.Time, f Facts) Action {
 		return m.need(now, f, Send{Need: Bundle})
 	case f.View.Bars:
 		return Move{}
-	case m.attempts == m.call.MaxAttempts || m.awaitsEviction(now):
+	case m.attempts == m.call.MaxAttempts || m.awaitsEviction(now) && !f.View.Leaves:
 		m.Stuck(now, f)
 		return m.plan(now, f)
 	default:

@@ -54,7 +54,7 @@ func (m *Machine) Postpone(until time.Time) { m.backOff.until = until }
 // Rerouted reports that the call's region has changed. Any token that the question has or awaits is worth nothing there,
 // and the last region's replies, past or still to come, say nothing of its seat.
 func (m *Machine) Rerouted() {
-	if m.token == ordered {
+	if m.token == ordered || m.token == unspent && m.attempts == 0 {
 		m.tokens--
 	}
 	m.token, m.seat.leaving = noToken, false

@@ -184,6 +184,7 @@ func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 		m.backOff.until = now // It was only a guess that all relays are overloaded.
 	}
 	m.backOff.disprove(Offline)
+	m.reason.forget(Offline)
 	if r.need == Opinion {
 		m.poll.hearGateway(r)
 		return

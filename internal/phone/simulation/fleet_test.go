@@ -58,6 +58,7 @@ type fleet struct {
 	slept time.Duration
 	// The phone has no signal, and the app's sign-in fails, until these times of the steady clock.
 	noSignal, noSignIn time.Time
+	signInHangs        bool            // until then, where it would otherwise fail at once
 	contacted          map[string]bool // regions
 	signed             map[string][]byte
 }

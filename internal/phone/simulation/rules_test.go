@@ -50,36 +50,57 @@ func (s *story) answers(seat uint32, model string, at time.Time) bool {
 	return s.allows(seat, model, at) && !s.dead[seat] && s.works(s.poolOf(seat).Region) && slices.Contains(s.allowed, s.poolOf(seat).Region)
 }
 
-// prospects reports whether some allowed pool is sure to answer a chat, and how many pools on the way to it may each take a move
-// before they show that they cannot. A dead seat that stays listed may be drawn any number of times, unless it is the chat's own
-// and one move is enough.
-func (s *story) prospects(c *chat, at time.Time) (sure bool, traps int) {
-	m, ownIsDead := s.Log.Manifest(), false
+// prospects reports whether some allowed pool is sure to answer a chat. A dead seat that stays listed may be drawn
+// any number of times, unless it is the chat's own and one move is enough.
+func (s *story) prospects(c *chat, at time.Time) (sure, ownIsDead bool) {
+	m := s.Log.Manifest()
 	for _, p := range s.table.Pools {
-		switch {
-		case p.Models[0] != c.model || !slices.Contains(s.allowed, p.Region) || s.spare(p, at) < 0:
-		case s.works(p.Region):
-			for seat := range p.Under(m, at).LiveSeats(m) {
-				if s.dead[uint32(seat)] && (c.used.IsZero() || uint32(seat) != c.seat) {
-					return false, 0
-				}
-				ownIsDead = ownIsDead || s.dead[uint32(seat)]
+		if p.Models[0] != c.model || !slices.Contains(s.allowed, p.Region) || s.spare(p, at) < 0 || !s.works(p.Region) {
+			continue
+		}
+		for seat := range p.Under(m, at).LiveSeats(m) {
+			if s.dead[uint32(seat)] && (c.used.IsZero() || uint32(seat) != c.seat) {
+				return false, false
 			}
-			sure = true
-		case s.conditions[p.Region].givesViews() && (c.used.IsZero() || s.poolOf(c.seat).Name != p.Name):
-			traps++
+			ownIsDead = ownIsDead || s.dead[uint32(seat)]
+		}
+		sure = true
+	}
+	return sure, ownIsDead
+}
+
+// traps counts the pools that a call has paid to enter, whose relays answer and which cannot. Only asking there shows that.
+func (s *story) traps(draws []client.Draw) int {
+	entered := map[string]bool{}
+	for _, d := range draws {
+		p := s.poolOf(d.Seat)
+		if d.Kind == client.Paid && p.Name != s.poolOf(draws[0].Seat).Name && s.conditions[p.Region].givesViews() && !s.works(p.Region) {
+			entered[p.Name] = true
 		}
 	}
-	return sure && (traps == 0 || !ownIsDead), traps
+	return len(entered)
+}
+
+// firstChoice names the pool that a model's ties belong to.
+func (s *story) firstChoice(model string) string {
+	for _, region := range s.allowed {
+		for _, p := range s.table.Pools {
+			if p.Region == region && p.Models[0] == model {
+				return p.Name
+			}
+		}
+	}
+	return ""
 }
 
 func (s *story) openChat() {
 	s.opened++
 	c := &chat{name: fmt.Sprint("chat ", s.opened), model: s.model(), began: s.now()}
-	funds := s.stock(s.dice.IntN(12) > 0)
+	funds, drawn := s.stock(s.dice.IntN(12) > 0), len(s.draws)
 	code, owed := s.turn(c, funds)
 	s.require(code == "" || !owed, "a new chat failed beside a sound pool")
-	if !c.used.IsZero() && !s.swapped {
+	// Any other draw may be from a view in which the model had another first choice.
+	if !c.used.IsZero() && (!s.swapped || s.draws[drawn].Kind == client.Free) {
 		s.chats = append(s.chats, c)
 	}
 	if code == "" && !s.everHadFault {
@@ -92,7 +113,7 @@ func (s *story) goOn() {
 	s.chats = slices.DeleteFunc(s.chats, func(c *chat) bool {
 		return s.now().Sub(c.used) > draw.TieIdle-5*time.Minute || s.now().Sub(c.began) > draw.TieLife/2
 	})
-	back, full, restarts := pick(s.dice, 1, 1, 2), s.dice.IntN(20) > 0, s.dice.IntN(2) == 0
+	back, full, restarts := pick(s.dice, 1, 1, 2), s.dice.IntN(20) > 0 && !s.drained, s.dice.IntN(2) == 0
 	if len(s.chats) == 0 {
 		return
 	}
@@ -114,10 +135,12 @@ func (s *story) goOn() {
 // turn asks, with any trouble of the phone's own, and checks the draws and the error.
 // It reports whether an answer was owed to a chat that could spend the given funds.
 func (s *story) turn(c *chat, funds int) (_ blindlot.Code, owed bool) {
-	before, began, drawn, slept := *c, s.now(), len(s.draws), s.slept
+	before, began, drawn := *c, s.now(), len(s.draws)
 	isOwed := func(at time.Time) bool {
-		sure, traps := s.prospects(&before, at)
-		return sure && funds >= (1+traps)*draw.Unit && before.moves+traps < draw.MaxMoves || !before.used.IsZero() && s.answers(before.seat, c.model, at)
+		sure, ownIsDead := s.prospects(&before, at)
+		traps := s.traps(s.draws[drawn:])
+		canPay := funds >= (1+traps)*draw.Unit && before.moves+traps < draw.MaxMoves && (traps == 0 || !ownIsDead)
+		return sure && canPay || !before.used.IsZero() && s.answers(before.seat, c.model, at)
 	}
 	ctx, cancel := context.WithCancel(blindlot.WithChat(blindlot.WithModel(context.Background(), c.model), c.name))
 	defer cancel()
@@ -139,6 +162,7 @@ func (s *story) turn(c *chat, funds int) (_ blindlot.Code, owed bool) {
 			panic("another question's answer")
 		}
 	})
+	hadSignal := s.noSignal.IsZero()
 	calm()
 	s.note("  ends with %v", err)
 
@@ -148,8 +172,7 @@ func (s *story) turn(c *chat, funds int) (_ blindlot.Code, owed bool) {
 	code := blindlot.CodeOf(err)
 	if err != nil {
 		s.failures++
-		// A sleep breaks the probes, and a short deadline may leave no time for others.
-		s.checkError(code, s.undisturbed && (limit != deadline/5 || s.slept == slept))
+		s.checkError(code, hadSignal)
 	}
 	return code, s.undisturbed && code != blindlot.SteeringSuspected && throughout(isOwed)
 }
@@ -159,8 +182,8 @@ func (s *story) disturb() (calm func()) {
 	kind, span := s.dice.IntN(8), time.Duration(s.dice.Int64N(int64(20*time.Second)))
 	s.undisturbed = true
 	if s.lacksTokens && kind >= 5 {
-		s.note("  the sign-in is down for %v", span)
-		s.noSignIn, s.undisturbed = time.Now().Add(span), false
+		s.noSignIn, s.signInHangs, s.undisturbed = time.Now().Add(span), kind == 5, false
+		s.note("  the sign-in is down for %v, silent %v", span, s.signInHangs)
 	}
 	timer := time.AfterFunc(time.Duration(s.dice.Int64N(int64(pick(s.dice, 3*s.trip, 4*time.Second)))), func() {
 		s.mu.Lock()
@@ -194,6 +217,8 @@ func (s *story) checkDraws(c *chat, draws []client.Draw, throughout func(func(ti
 			offShift := throughout(func(at time.Time) bool { return !from.At(at).Roster.Has(attest.Seat(c.seat)) })
 			s.require(!throughout(func(at time.Time) bool { return s.answers(c.seat, c.model, at) }), "a redraw was spent to leave a sound seat")
 			s.require(!slices.Contains(left, to.Name) && (!startingCold || to.Name != from.Name), "a redraw was spent in a dead pool")
+			forTokens := s.lacksTokens && !barred && !s.dead[c.seat] && s.conditions[from.Region].lacksIssuers()
+			s.require(!forTokens || !s.conditions[to.Region].lacksIssuers(), "a redraw was spent to go from one region without issuers to another")
 			s.require(draws[i-1].Kind != client.Prepared || !offShift || s.movedSeat || s.swapped, "a redraw was spent for a held draw that went off shift")
 			s.require(c.moves <= draw.MaxMoves || barred && c.moves <= 2*draw.MaxMoves, "a chat met too many seats")
 		} else {

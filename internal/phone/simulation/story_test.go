@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/testkit/world"
@@ -38,19 +39,35 @@ func TestNoPhoneIsStrandedWhileASoundSeatCouldAnswer(t *testing.T) {
 		t.Run(fmt.Sprint("player ", player), func(t *testing.T) {
 			t.Parallel()
 			for seed := *first + player; seed < *first+*seeds; seed += players {
-				var s *story
-				synctest.Test(t, func(*testing.T) {
-					s = newStory(uint64(seed))
-					s.play()
-				})
-				if s.broken != "" {
-					// Printed at once, since a long run that times out loses its log.
-					fmt.Printf("seed %d: %s\n%s\n", seed, s.broken, strings.Join(s.lines, "\n"))
+				if !keepsTheRules(t, seed) {
 					defer t.Fail()
 				}
 			}
 		})
 	}
+}
+
+// Each of these stories is one in some 10,000. See journal/bugs/rare-strandings.md.
+func TestStoriesWithMovedSeatsAndLateProbes(t *testing.T) {
+	tokens()
+	for _, seed := range slices.Repeat([]int{3012280, 3019204, 3024815, 3042563, 3058235, 3094160, 3099986}, 5) {
+		if !keepsTheRules(t, seed) {
+			defer t.Fail()
+		}
+	}
+}
+
+func keepsTheRules(t *testing.T, seed int) bool {
+	var s *story
+	synctest.Test(t, func(*testing.T) {
+		s = newStory(uint64(seed))
+		s.play()
+	})
+	if s.broken != "" {
+		// Printed at once, since a long run that times out loses its log.
+		fmt.Printf("seed %d: %s\n%s\n", seed, s.broken, strings.Join(s.lines, "\n"))
+	}
+	return s.broken == ""
 }
 
 func homeOf(region string) pool.Tag { return pool.TagOf(region, regionNames[0]) }
@@ -80,6 +97,7 @@ type story struct {
 	lines        []string
 	broken       string // the first rule that was
 	lacksTokens  bool   // as the present call began
+	drained      bool   // every chat that goes on finds no tokens
 	undisturbed  bool   // the present call has had a signal and a sign-in
 	swapped      bool   // any models
 	movedSeat    bool   // which changes the shifts
@@ -144,6 +162,9 @@ func (s *story) play() {
 			pick(s.dice, s.moveSeat, s.moveSeat, s.swapModels, s.coldStart, s.spendRedraws, s.pressAndStop),
 		)()
 	}
+	if s.broken == "" && s.dice.IntN(8) == 0 {
+		s.failIssuers()
+	}
 	s.checkBounds()
 	s.await(func() {
 		s.client.Close()
@@ -161,18 +182,18 @@ func (s *story) restart() {
 		defer s.mu.Unlock()
 		do()
 	}
-	opts := blindlot.Options{Storage: s.storage, Transport: s.fleet}
+	opts := blindlot.Options{Storage: slowStorage{s.storage}, Transport: s.fleet}
 	opts.Now = func() (now time.Time) {
 		locked(func() { now = s.now() })
 		return now
 	}
-	opts.AccountToken = func(context.Context) (_ string, err error) {
-		locked(func() {
-			if time.Now().Before(s.noSignIn) {
-				err = errors.New("the sign-in service is down")
-			}
-		})
-		return world.Account, err
+	opts.AccountToken = func(ctx context.Context) (string, error) {
+		var down time.Duration
+		var hangs bool
+		if locked(func() { down, hangs = time.Until(s.noSignIn), s.signInHangs }); down > 0 && !hangs {
+			return "", errors.New("the sign-in service is down")
+		}
+		return world.Account, sleep.For(ctx, down)
 	}
 	watcher := &client.Watcher{
 		Draw: func(_ context.Context, d client.Draw) {
@@ -185,6 +206,14 @@ func (s *story) restart() {
 	}
 	construct := client.NewWatched.(func(*blindlot.Config, blindlot.Options, *client.Watcher) (*blindlot.Client, error))
 	s.client = must(construct(s.config, opts, watcher))
+}
+
+// A slowStorage lets replies and probes come between a call's decision and its record of that.
+type slowStorage struct{ blindlot.Storage }
+
+func (s slowStorage) Lock() error {
+	time.Sleep(rand.N(2 * time.Millisecond))
+	return s.Storage.Lock()
 }
 
 func (s *story) change(change func(*device.State)) {
@@ -233,6 +262,17 @@ func (s *story) failRegion() {
 	if s.conditions[region], s.everHadFault = c, true; closed {
 		s.setSeats(manifest.Out, s.seatsIn(region)...)
 	}
+}
+
+// failIssuers has most regions' fail together, as when they lose the identity provider, and a chat go on with no tokens.
+func (s *story) failIssuers() {
+	s.pause()
+	for _, region := range s.regions {
+		s.conditions[region] = pick(s.dice, well, issuersRefusing, issuersSilent)
+		s.note("%s is %s", region, s.conditions[region])
+	}
+	s.everHadFault, s.drained = true, true
+	s.goOn()
 }
 
 // coldStart has a region's nodes down, and as many of them evicted as the floor allows.
@@ -293,11 +333,13 @@ func (s *story) moveSeat() {
 	})
 }
 
-// swapModels has two pools exchange theirs. A model whose first choice changes draws afresh, so no chat goes on after that.
+// swapModels has two pools exchange theirs. Ties belong to a first choice, so if that changes a model's chats are new ones to the phone.
 func (s *story) swapModels() {
 	s.pause()
 	a, b := s.dice.IntN(len(s.table.Pools)), s.dice.IntN(len(s.table.Pools))
 	s.note("pools %s and %s swap models", s.table.Pools[a].Name, s.table.Pools[b].Name)
+	was := map[string]string{"chat": s.firstChoice("chat"), "vision": s.firstChoice("vision")}
 	s.approve(func(pools pool.List) { pools[a].Models, pools[b].Models = pools[b].Models, pools[a].Models })
-	s.chats, s.everHadFault, s.swapped = nil, true, true
+	s.chats = slices.DeleteFunc(s.chats, func(c *chat) bool { return s.firstChoice(c.model) != was[c.model] })
+	s.everHadFault, s.swapped = true, true
 }
