@@ -68,7 +68,7 @@ type rawKey struct{}
 func WithRawBytes(ctx context.Context) context.Context { return context.WithValue(ctx, rawKey{}, true) }
 
 func (c *Client) plain(ctx context.Context, question []byte) client.Question {
-	return client.Question{Body: question, Raw: ctx.Value(rawKey{}) != nil, ChatName: chatName(ctx), Model: modelName(ctx), MaxAttempts: c.maxAttempts}
+	return client.Question{Body: question, Raw: ctx.Value(rawKey{}) != nil, ChatName: chatName(ctx), Model: modelName(ctx), Final: true, MaxAttempts: c.maxAttempts}
 }
 
 // Ask sends a question, which is UTF-8 text or a photo, and returns the whole answer. A photo loses its metadata first.
@@ -97,7 +97,9 @@ func (c *Client) PrepareContext(ctx context.Context) {
 
 // PrepareAsk is Prepare for a large question, such as a photo, that Ask or Stream will probably be given.
 // It uploads the question now, under a key that stays on the device unless the question is then asked.
-func (c *Client) PrepareAsk(question []byte) { c.PrepareAskContext(context.Background(), question) }
+func (c *Client) PrepareAsk(question []byte) {
+	c.client.PrepareDraft(context.Background(), client.Question{Body: question})
+}
 
 // PrepareAskContext is PrepareAsk for the model and the chat that ctx names. Give it the context that the question will have.
 func (c *Client) PrepareAskContext(ctx context.Context, question []byte) {

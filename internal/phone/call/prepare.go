@@ -14,8 +14,11 @@ import (
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
-// A Draft is a question that is partly written.
-type Draft Question
+// A Draft is a question that is partly written. Final says that its Model is the question's, even if it is empty.
+type Draft struct {
+	Question
+	Final bool
+}
 
 // minPhoto is the size below which a draft is not worth uploading, and is likely to be text that will change.
 const minPhoto = 32 << 10
@@ -59,7 +62,9 @@ func (p Plan) HasPhoto() bool { return p.photo != nil }
 // next turn. An empty model stands for that of the last request.
 // draft may be nil. If it is not, Plans claims from st, which must then be a copy that is never stored.
 func (d *Device) Plans(now Time, st *device.State, model string, draft *Draft) (plans []Plan) {
-	model = cmp.Or(model, d.lastModel)
+	if draft == nil || !draft.Final {
+		model = cmp.Or(model, d.lastModel)
+	}
 	draws := &st.Draws
 	memory, _ := view.ParseMemory(st.Trust.Memory) // The preparation's first Update meets the error again.
 	pool, known := d.firstChoice(memory.Pools(), model)

@@ -46,6 +46,8 @@ type Question struct {
 	Headers, Fields chat.Caller
 	// Model chooses the pool, unless Body is a chat request that names its own. It is not sent.
 	Model string
+	// Final says that a draft's Model is its question's even if it is empty. Otherwise that stands for the last request's.
+	Final bool
 	// UntilEOF says that the app learns of the answer's end only once the Stream has returned io.EOF.
 	UntilEOF bool
 	// MaxAttempts limits how many envelopes the call seals. Zero means the default.

@@ -80,7 +80,7 @@ func cleanDraft(draft *Question) (string, *call.Draft) {
 	if err != nil {
 		return draft.Model, nil
 	}
-	return q.Model, (*call.Draft)(&q)
+	return q.Model, &call.Draft{Question: q, Final: draft.Final}
 }
 
 // runPreparation follows a plan until it is over, or a question has adopted its upload.

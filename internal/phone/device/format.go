@@ -16,7 +16,7 @@ import (
 
 // The state record is a version byte, the fields in the order of appendTo, and a CRC-32C of all that.
 // Every later version keeps the first byte and the checksum where they are.
-const version = 6
+const version = 7
 
 var (
 	errDamaged = errors.New("the device's state is damaged")
@@ -38,6 +38,7 @@ func (s *State) appendTo(buf []byte) []byte {
 	addDraws(b, &s.Draws)
 	b.AddUint16(s.Wallet.Used)
 	addList(b, s.Wallet.Tokens, addToken)
+	b.AddUint32(s.Wallet.Batches)
 	addVersion6(b, s)
 	data := b.BytesOrPanic()
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
@@ -50,7 +51,7 @@ func Parse(data []byte) (*State, error) {
 		return nil, errDamaged
 	}
 	read, known := map[byte]func(*cryptobyte.String, *State) bool{
-		1: readVersion1, 2: readVersion2, 3: readVersion3, 4: readVersion4, 5: readVersion5, version: readVersion6,
+		1: readVersion1, 2: readVersion2, 3: readVersion3, 4: readVersion4, 5: readVersion5, 6: readVersion6, version: readVersion7,
 	}[data[0]]
 	if !known {
 		return nil, fmt.Errorf("the device's state has version %d, from a newer app: %w", data[0], problem.UpdateApp)

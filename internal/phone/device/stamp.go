@@ -6,14 +6,22 @@ import (
 	"encoding/binary"
 )
 
-// stampVersion is the first byte of the stamp record. The stamp follows.
+// stampVersion is the first byte of the stamp record. The stamp follows, and then the wallet's Batches unless it has none.
 const stampVersion = 1
 
 // stampDue stands for the stamp of a state while that is being changed, which takes two saves.
 // So a crash between them is not taken for a restore. True stamps are odd.
 const stampDue = 2
 
-func stampOf(st *State) []byte { return binary.BigEndian.AppendUint64([]byte{stampVersion}, st.Stamp) }
+const stampSize = 1 + 8
+
+func stampOf(st *State) []byte {
+	record := binary.BigEndian.AppendUint64([]byte{stampVersion}, st.Stamp)
+	if st.Wallet.Batches > 0 {
+		record = binary.BigEndian.AppendUint32(record, st.Wallet.Batches)
+	}
+	return record
+}
 
 // noteRestore empties the budget of a state that does not have its storage's stamp, and reports whether it has.
 func noteRestore(s Storage, st *State) (stamped bool, err error) {
@@ -21,8 +29,9 @@ func noteRestore(s Storage, st *State) (stamped bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	stamped = bytes.Equal(record, stampOf(st))
-	latest := stamped || st.Stamp == stampDue
+	own := stampOf(st)
+	batches, same := bytes.CutPrefix(record, own[:stampSize])
+	latest := same || st.Stamp == stampDue
 	if !latest && len(record) == 0 {
 		if latest, err = leftByOlderVersion(s, st); err != nil {
 			return false, err
@@ -30,11 +39,12 @@ func noteRestore(s Storage, st *State) (stamped bool, err error) {
 	}
 	if !latest {
 		st.Draws.Restored()
-		if _, isDir := s.(*Dir); !isDir { // A Dir can tell whether its wallet is affected.
-			_ = updateRefills(s, func(r *Refills) { r.Failed = true }) // or a question fails, and notes that
-		}
 	}
-	return stamped, nil
+	// A Dir that has lost its stamp can tell whether its wallet is affected.
+	if _, isDir := s.(*Dir); !latest && !isDir || same && bytes.Compare(batches, own[stampSize:]) > 0 {
+		_ = updateRefills(s, func(r *Refills) { r.Failed = true }) // or a question fails, and notes that
+	}
+	return bytes.Equal(record, own), nil
 }
 
 // leftByOlderVersion reports whether st may be the last that an older version saved in a storage that has no stamp record.

@@ -34,7 +34,7 @@ type State struct {
 	Overloaded time.Time
 	// Lost lists the regions that new chats avoid until one of their relays answers again.
 	Lost []Loss
-	// Stamp is random, and changes with each redraw that is spent. An older version's is zero, or its Dir's oldStamp.
+	// Stamp is random, and changes with each redraw that is spent and each batch. An older version's is zero, or its Dir's oldStamp.
 	Stamp uint64
 }
 
@@ -65,6 +65,8 @@ type Wallet struct {
 	Tokens []Token
 	// Used counts the tokens taken, and halves when some expire unused. It is 0 only until the first is taken.
 	Used uint16
+	// Batches counts those that it has been given. The stamp record repeats it, and so shows a wallet that has gone back.
+	Batches uint32
 }
 
 // A Token is a Privacy Pass token in its wire form.
@@ -166,11 +168,11 @@ func update(s Storage, change func(*State) error) error {
 			return &StorageError{err}
 		}
 	}
-	had := st.Draws.Funds()
+	had, batches := st.Draws.Funds(), st.Wallet.Batches
 	if err := change(st); err != nil {
 		return err
 	}
-	if !stamped || st.Draws.Funds() < had {
+	if !stamped || st.Draws.Funds() < had || st.Wallet.Batches > batches {
 		st.Stamp = stampDue
 	}
 	if data := changed(st, old); data != nil {

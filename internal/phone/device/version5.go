@@ -33,8 +33,16 @@ func addExcess(b *cryptobyte.Builder, p *draw.PoolState) {
 	}
 }
 
+func readVersion7(in *cryptobyte.String, s *State) bool {
+	return readVersion2(in, s) && in.ReadUint32(&s.Wallet.Batches) && readFields6(in, s)
+}
+
 func readVersion6(in *cryptobyte.String, s *State) bool {
-	ok := readVersion2(in, s)
+	return readVersion2(in, s) && readFields6(in, s)
+}
+
+func readFields6(in *cryptobyte.String, s *State) bool {
+	ok := true
 	for i := range s.Draws.Ties {
 		ok = ok && readTime(in, &s.Draws.Ties[i].FailingSince)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -118,4 +119,16 @@ func TestAnEarlyPhotoGoesToItsModelsPool(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEarlyPhotoWhoseContextNamesNoModelGoesWhereItsQuestionWill(t *testing.T) {
+	simulateTwoModels(t, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.answerFrom("vision", "before")
+		large := strings.Repeat("q", 200_000)
+		p.PrepareAskContext(t.Context(), []byte(large))
+		time.Sleep(time.Second)
+		if p.answer(large); p.count(client.Prepared) != 1 {
+			t.Error("the question did not go to the prepared seat")
+		}
+	})
 }

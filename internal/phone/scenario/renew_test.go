@@ -80,7 +80,7 @@ func TestARestoredFolderFailsNoQuestionAndAnUnseenRestoreOne(t *testing.T) {
 			if seen {
 				p.useFolder(t, backup)
 			} else {
-				p.change(func(st *device.State) { st.Wallet = wallet })
+				p.change(func(st *device.State) { st.Wallet.Tokens = wallet.Tokens })
 				p.fail("restored", blindlot.Unavailable)
 			}
 			for range 10 {
@@ -189,18 +189,45 @@ func TestAGatewayCannotSendAnAppWithItsOwnStorageToAnIssuer(t *testing.T) {
 func TestAnAppsOwnStorageThatIsRestoredWithItsStampFailsOneQuestion(t *testing.T) {
 	simulate(t, func(_ *testing.T, p *phone, _ *fabrictest.Fabric) {
 		p.answer("first")
-		backup := p.state().Wallet
+		backup, records := p.state().Wallet, map[string][]byte{}
+		for _, name := range []string{"state", "stamp"} {
+			records[name], _ = p.opts.Storage.Load(name)
+		}
 		for i := range backup.Tokens {
 			p.answer(fmt.Sprint(i))
 		}
 		p.Close()
-		p.change(func(st *device.State) { st.Wallet = backup })
+		for name, record := range records {
+			p.opts.Storage.Save(name, record)
+		}
 		p.restart()
 		p.fail("restored", blindlot.Unavailable)
 		for range 3 * len(backup.Tokens) {
 			p.answer("restored")
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestARestoredWalletFailsNoQuestionInEitherOfTwoRegions(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(_ *testing.T, p *phone, f *fabrictest.Fabric) {
+		askEach := func(questions int) {
+			for _, region := range []string{"eu", "us"} {
+				p.Close()
+				f.Allowed = []string{region}
+				p.restart()
+				for i := range questions {
+					p.answerIn(region, fmt.Sprint(i))
+				}
+				time.Sleep(5 * time.Minute)
+			}
+		}
+		askEach(1)
+		backup := p.state().Wallet
+		askEach(8)
+		p.change(func(st *device.State) { st.Wallet = backup })
+		p.opts.Storage.Save("stamp", nil)
+		askEach(2)
 	})
 }
 

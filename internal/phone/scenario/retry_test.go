@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -248,16 +247,13 @@ func TestTokens(t *testing.T) {
 			}
 			p.Close()
 			device.Update(context.Background(), p.opts.Storage, func(st *device.State) error { st.Wallet = backup; return nil })
-			p.opts.Storage.Save("stamp", nil) // The app keeps it where no backup reaches.
 			p.opts.MaxAttempts = 0
 			p.restart()
 			for range 3 * len(backup.Tokens) {
 				p.answer("restored")
 				time.Sleep(time.Second)
 			}
-			if paid := p.count(client.Paid); paid > 0 {
-				p.t.Errorf("it made %d redraws", paid)
-			}
+			p.wantRedraws(0)
 		})
 	})
 	t.Run("one that left serves no other question", func(t *testing.T) {

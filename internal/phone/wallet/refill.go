@@ -25,8 +25,8 @@ const (
 	maxDetour = 2 * time.Second
 	// maxGap is the time between questions that a schedule assumes until it has seen a shorter one.
 	maxGap = 30 * time.Second
-	// maxSpread is the longest that a refill is put off.
-	maxSpread = 2 * time.Minute
+	// maxSpread is the longest that a refill is put off. doubtedSpread replaces it while every token is doubted.
+	maxSpread, doubtedSpread = 2 * time.Minute, 4 * time.Second
 	// overloadLasts is how long after meeting overload a phone makes no refill that can wait.
 	overloadLasts = 30 * time.Second
 	// VisitLimit bounds one visit to the issuers. The largest batch takes 10 s of a throttled link.
@@ -104,7 +104,9 @@ func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, b
 		take = TakeNewest
 		// Another question may have renewed the wallet while this one waited for its turn.
 		known, err := device.ReadRefills(ctx, r.Storage)
-		renew = err == nil && !r.renewedLately(known)
+		if renew = err == nil && !r.renewedLately(known); !renew {
+			r.awaitScheduled(ctx)
+		}
 	}
 	for mustBuy := renew && r.unsaved == nil; ; mustBuy = false {
 		var (
@@ -178,6 +180,7 @@ func (r *Refiller) save(ctx context.Context, change func(*device.Wallet)) error 
 	err := device.Update(ctx, r.Storage, func(st *device.State) error {
 		st.Wallet.Tokens = slices.DeleteFunc(st.Wallet.Tokens, isBlank)
 		Put(&st.Wallet, batch...)
+		st.Wallet.Batches += uint32(min(len(batch), 1))
 		change(&st.Wallet)
 		return nil
 	})
@@ -259,6 +262,9 @@ func (r *Refiller) Asked(ctx context.Context, need Need) {
 	}
 	if need.Any() {
 		r.values = context.WithoutCancel(ctx)
+		if need.Trusted == 0 && need.Usable > 0 {
+			gap = min(gap, 2*doubtedSpread)
+		}
 		r.schedule(min(time.Duration(need.Trusted+1)*gap/2, maxSpread))
 		go r.hurryIfBrief(r.values, r.asked)
 	}

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -89,15 +89,20 @@ func TestOneRegionsBatchDoesNotHideARestoreFromAnother(t *testing.T) {
 	})
 }
 
-// journal/bugs/one-regions-batch-hides-a-restore.md says why this is left.
-func TestKnownIssueARestoredWalletIsRenewedInOnlyOneRegion(t *testing.T) {
-	renewed := false
+func TestARestoredWalletIsRenewedInEachRegion(t *testing.T) {
 	run(t, func(p *phone) {
 		second := restoredWithTwoRegions(p)
 		if !renews(p.t, p.Refiller) {
 			p.t.Fatal("the first region was not renewed")
 		}
-		renewed = renews(p.t, second)
+		if renews(p.t, second) {
+			p.t.Fatal("refusals bought a second batch in one day")
+		}
+		// The client does this as each question takes its first token, before any gateway has had a say.
+		second.Asked(p.t.Context(), NeedOf(&must(device.Read(p.t.Context(), p.Storage)).Wallet, p.current(), second.Home))
+		due := second.due
+		if !renews(p.t, second) || time.Now().Before(due) {
+			p.t.Error("the second region's question did not wait for its scheduled refill")
+		}
 	})
-	known.Issue(t, !renewed, "the second region's question ends with a token of the backup")
 }

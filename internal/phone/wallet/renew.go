@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/device"
 )
 
@@ -30,6 +31,18 @@ func (r *Refiller) renewedLately(known device.Refills) bool {
 // Renew is Await for a question to which the wallet has given only dead tokens. It buys a batch like any other
 // and takes one of those. The old tokens stay, since only a gateway's word is against them.
 func (r *Refiller) Renew(ctx context.Context) (device.Token, error) { return r.await(ctx, true, true) }
+
+// awaitScheduled makes the refill that Asked has scheduled, at its own time, if every token is doubted. It needs the turn.
+func (r *Refiller) awaitScheduled(ctx context.Context) {
+	r.mu.Lock()
+	wait := time.Until(r.due)
+	r.mu.Unlock()
+	st, err := device.Read(ctx, r.Storage)
+	worthIt := err == nil && wait <= doubtedSpread && NeedOf(&st.Wallet, r.Manifest(), r.Home).Trusted == 0
+	if worthIt && sleep.For(ctx, wait) == nil && r.unschedule() != nil {
+		_ = r.refillInTurn(ctx, false) // or the question tries a doubted token
+	}
+}
 
 // Failed notes that a question has failed for which MayRenew was false. The wallet may be a backup that left no trace.
 func (r *Refiller) Failed(ctx context.Context) {
