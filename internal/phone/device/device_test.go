@@ -132,11 +132,18 @@ func sampleOfVersion6() *State {
 	return s
 }
 
+func sampleOfVersion7() *State {
+	s := sampleOfVersion6()
+	s.Wallet.Batches = 3
+	return s
+}
+
 func TestEveryVersionStillOpens(t *testing.T) {
 	for name, want := range map[string]*State{
 		"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sampleOfVersion3(),
 		"state-v4": sampleOfVersion4(), "state-v5": sample(), "state-v5-pools": sampleWithPools(), "state-v5-regions": sampleWithLoss(),
 		"state-v5-debts": sampleWithDebts(), "state-v5-senders": sampleWithSenders(), "state-v6": sampleOfVersion6(),
+		"state-v7": sampleOfVersion7(),
 	} {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		if err != nil {
