@@ -15,7 +15,7 @@ faults of regions and seats, moved seats and models, restarts, failing sign-ins,
 4. `offline` and `steering-suspected` are said only with cause.
 
 Its servers are stand-ins, so a story takes 20 ms of CPU, where a short one with the real servers takes over 100. The victim tests keep the real ones.
-The first rule allows one more redraw for each region that gives views and cannot answer. It owes nothing while another dead seat is listed, or the phone has no signal.
+The first rule allows one more redraw for each pool that the call has paid to enter, which gives views and cannot answer. It owes nothing while another dead seat is listed, or the phone has no signal.
 Draws and jitter stay random, so a seed need not fail twice, and a failure prints its story. The stand-ins never report a shortage of nodes.
 
 ## What it found
@@ -34,11 +34,15 @@ On `dd575e06`, 724 of 2,000 stories broke a rule:
 It asks one question at a time and has honest relays, so shared refusals, early photos and stale views have tests in package `scenario`.
 
 It then found nine more faults, in the old code and in our first fixes, the rarest in one story of 40,000. Two were one race: a call gave up in its second region just as a probe regained its first.
-We narrowed the checker four times. A model whose first choice changes draws afresh. A phone cannot know that a pool is dead before it has asked there.
-A second move may draw the dead seat that the first left. And a call of 6 s whose probes a sleep has broken may still say `offline`.
+Its first whole run of 100,000 found [three more](bugs/rare-strandings.md) in seven stories. One showed in under one replay of 200, until the storage's lock was given a random delay of up to 2 ms.
 
-**It has not yet passed 100,000 seeds in one run.** 40,000 passed, before the last few fixes. A run of 100,000 shared its cores, and timed out with no result.
+## Where the rules are narrower
 
-## Still failing
+We narrowed them four times, and later looked at each again.
 
-Of 100,000 stories from seed 3,000,000 on `34cac731`, seven failed, and none has been traced. Seeds 3012280, 3024815, 3042563, 3094160 and 3099986 spent a redraw in a dead pool. With 3019204 and 3058235, a new chat failed beside a sound pool.
+| At first | Now |
+|---|---|
+| A call of 6 s whose probes a sleep has broken may say `offline` | Gone. It hid [a fault](bugs/stray-offline.md), and so did not checking the error while the sign-in was down |
+| No chat goes on after two pools swap models | Chats go on, unless their model's first choice has changed. The phone then takes them for new ones, since ties belong to a first choice |
+| A chat needs a spare redraw for every pool that gives views and cannot answer | Only for those that the call did pay to enter. A probe reaches only a relay, so with two bad regions of three, one redraw may not be enough |
+| A second move may draw the dead seat that the first left | The same. That seat is listed and dead, so the first rule owes nothing |

@@ -14,6 +14,9 @@ So the phone had no reason left to renew the other region's.
 
 **Test.** `wallet.TestOneRegionsBatchDoesNotHideARestoreFromAnother`.
 
-**What is left** is older, and shows with any storage. With no `Refill`, the first region's question uses the day's one renewal, and the second region's questions fail until its scheduled refill comes.
-A renewal for each region would end that, but would break the promise that refusals send a phone to an issuer at most once a day. Buying before a doubted token is sent might keep both, and has not been tried.
-`wallet.TestKnownIssueARestoredWalletIsRenewedInOnlyOneRegion` shows it.
+**An older fault** showed with any storage. With no `Refill`, the first region's question used the day's one renewal, and the second region's questions failed until its scheduled refill came.
+They now wait for that refill, whose time no gateway has a say in. While all of a region's tokens are doubted it comes within 4 s of a question's start, in place of 15.
+That question follows its tokens, as [any that waits for them](timing-ties-an-account.md) does.
+
+A renewal for each region would have broken the promise of one a day. Renewing all regions at once would have marked the account as the one that came to several issuers in that instant.
+`wallet.TestARestoredWalletIsRenewedInEachRegion` and `scenario.TestARestoredWalletFailsNoQuestionInEitherOfTwoRegions` show it.

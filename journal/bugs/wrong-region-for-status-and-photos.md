@@ -10,3 +10,6 @@
 `Refill`, the new `PrepareAskContext` and Kotlin's `prepare` take a model. A draft that names none is for the last.
 
 **Test.** `scenario.TestStatusAndRefillGoByTheModelsRegion` and `scenario.TestAnEarlyPhotoGoesToItsModelsPool`.
+
+**A fault of that fix.** `PrepareAskContext` with no model prepared for the last request's, though `Ask` with the same context goes to the first pool. It now goes there too
+(`scenario.TestAnEarlyPhotoWhoseContextNamesNoModelGoesWhereItsQuestionWill`). `PrepareAsk` has no context, and can only guess.

@@ -1,0 +1,15 @@
+# Seven stories of 100,000 spent a redraw in a dead pool, or stranded a chat
+
+**Found by** [the phone's simulation](../phone-simulation.md). We traced each by printing every action of the call beside its route. There were three causes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 3012280, 3024815, 3042563, 3094160, 3058235 | The seat had moved to another region. What its old region said, before or after the view showed that, counted as news of the new one. A refusal passed for proof that the new pool served, and a late failure ruled out a sound region | A change of region drops the open requests for the seat, and what the last region has said of it |
+| 3019204 | A probe ended a region's loss only if the phone's *old* view showed a pool there that it could use | Any probe does, unless the same call has left that region |
+| 3099986 | The call decided to move to another region. Before it had the storage's lock, a probe regained its own dead one, and it paid to move there | The move is decided again if its pool has changed so |
+
+**A wrong guess.** We first put 3019204 down to the gap between a probe's reply and its record in the storage. Closing that gap did not mend it, but the one step is simpler than the two, and we kept it.
+
+**Found beside them, by reading.** A request that failed for lack of signal ended a question's wait at a pool that was starting, and it paid.
+
+**Tests.** `simulation.TestStoriesWithMovedSeatsAndLateProbes` plays the seven, and fails with any one of the three fixes taken out. The last case of `question/testdata/starting.txt` has the lost signal.
