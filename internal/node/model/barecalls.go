@@ -1,6 +1,7 @@
 package model
 
 import (
+	"slices"
 	"strings"
 
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -17,6 +18,14 @@ func (f *callForm) amongWords() *callForm {
 	bare := *f
 	bare.mark, bare.bare = f.open[:1], true
 	return &bare
+}
+
+// endsLikeCall reports whether words, less their white space, end in JSON that has a name, and either arguments or more after a tool's name.
+func (f *callForm) endsLikeCall(words string, tools []chat.Name) bool {
+	name := withoutSpace(f.afterMark())
+	return strings.HasSuffix(words, withoutSpace(f.close)) && strings.Contains(words, name) &&
+		(strings.Contains(words, strings.TrimLeft(withoutSpace(f.named), `",`)) ||
+			slices.ContainsFunc(tools, func(tool chat.Name) bool { return strings.Contains(words, name+string(tool)+`",`) }))
 }
 
 // A guess is text that has begun like a bare call, after some words.

@@ -52,6 +52,10 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 			b.tools[tool.Function.Name] = b.grammar.Parameters(tool.Function.Parameters).Or(b.tools[tool.Function.Name])
 		}
 		b.answer, r.ToolChoice = b.form.grammar(b.grammar, b.tools, t), &chat.ToolChoice{Mode: "none"}
+	case t.mustCall && d.verbatim != nil && d.verbatim.budget >= 0: // which can abort the server
+		return errors.New(`this model server cannot require a call while its release limits reasoning: set "tool_choice" to auto`)
+	case r.Logprobs && (len(r.Stop) > 0 || r.Messages[len(r.Messages)-1].Role == chat.Assistant): // whose tokens its whole answer does not tell apart
+		return errors.New(`this model server cannot give "logprobs" beside "tools" with "stop" or the start of an answer: leave one out`)
 	default:
 		show, t.serverBindsCalls = func(s chat.Schema) chat.Schema { return b.grammar.Unbound(s, d.toolTemplate) }, true
 		r.Stream = !r.Logprobs // its stream would leave out the probabilities of the calls' marks

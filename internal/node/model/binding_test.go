@@ -283,6 +283,30 @@ func TestBareCallsAreToldFromWordsWithBraces(t *testing.T) {
 	}
 }
 
+func TestACallInAnotherFormDoesNotPassForWords(t *testing.T) {
+	for template, texts := range map[string][]string{
+		jsonCall:  {`Done. <tool_call>{"arguments": {"mg": 5}, "name": "f"}</tool_call>`, `<tool_call>{{"name": "f", "arguments": {}}}`, "<tool_call>f(mg=5)</tool_call>"},
+		keyedCall: {"<tool_call>g</tool_call>", "<tool_call>g<arg_key>mg</arg_key><arg_value>5</arg_value>"},
+		bareCall:  {`{"name": "g", "parameters": {}}`, `{"type": "function", "name": "f", "arguments": {}}`},
+	} {
+		s := speakerOf(t, templateWith(template, ""), texts)
+		for _, text := range texts {
+			if got, err := s.means(t, strictTool("{}"), text); !errors.Is(err, problem.Rejected) {
+				t.Errorf("%s came as %q: %v", text, got.Text(), err)
+			}
+		}
+	}
+}
+
+func TestLogprobsThatWouldNotMatchTheAnswerAreRefused(t *testing.T) {
+	s := speakerOf(t, templateWith(callWithID, ""), []string{".5 mg"})
+	for messages, fields := range map[string]string{begunWith("Take 1"): `"n":1`, hello: `"stop":" mg"`} {
+		if got, err := s.meansAfter(t, messages, strictTool("{}")+`,"logprobs":true,`+fields, ".5 mg"); !errors.Is(err, problem.Rejected) {
+			t.Errorf("after %s, with %s: got %q, %v", messages, fields, got.Text(), err)
+		}
+	}
+}
+
 func TestACallThatGivesAnArgumentTwiceFails(t *testing.T) {
 	const text = "<tool_call>\n" + `{"name": "f", "arguments": {"dose":5,"dose":50}}` + "\n</tool_call>"
 	s := speakerOf(t, templateWith(jsonCall, ""), []string{text})

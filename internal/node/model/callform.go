@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -149,7 +150,7 @@ func (f *callForm) grammar(g *schema.Grammar, tools map[chat.Name]schema.Paramet
 		return schema.Row(g.Space(), rest)
 	}
 	if t.mustCall {
-		return g.Through(f.mark, schema.Row(g.Space(), rest), false)
+		return g.Through(f.mark, schema.Row(`" "?`, g.Space(), rest), false) // Some tokenizers put a space after a mark that the prompt holds.
 	}
 	return g.Through(f.mark, rest, true, f.leads(tools)...)
 }
@@ -169,4 +170,25 @@ func (f *callForm) leads(tools map[chat.Name]schema.Parameters) (leads []string)
 		leads = append(leads, lead)
 	}
 	return leads
+}
+
+var (
+	objectStart = regexp.MustCompile(`\{\s*["'}]`)
+	anyLetter   = regexp.MustCompile(`\pL`)
+)
+
+// hidesCall reports whether an answer's words may hold a call that is not in the form, or not of an offered tool.
+// They may if arguments follow a mark, or if a mark and a call's end have a word between them.
+func (f *callForm) hidesCall(words string, tools []chat.Name) bool {
+	if f.mark == "" || f.bare {
+		return f.bare && f.endsLikeCall(withoutSpace(words), tools)
+	}
+	ends := bracketed.FindAllString(f.close, -1)
+	return slices.ContainsFunc(strings.Split(words, f.mark)[1:], func(rest string) bool {
+		return objectStart.MatchString(rest) || f.tags != nil && strings.Contains(rest, f.tags.BeforeName) ||
+			slices.ContainsFunc(ends, func(end string) bool {
+				within, _, closed := strings.Cut(rest, end)
+				return closed && anyLetter.MatchString(within)
+			})
+	})
 }

@@ -220,7 +220,7 @@ func isAnnotation(at jsontext.Pointer) bool {
 }
 
 // messages escapes all that people, models and tools have said.
-func (e escaper) messages(r *chat.Request, _ *terms) error {
+func (e escaper) messages(r *chat.Request, t *terms) error {
 	for i := range r.Messages {
 		m := &r.Messages[i]
 		m.Name, m.ReasoningContent = chat.Name(e.text(string(m.Name))), e.text(m.ReasoningContent)
@@ -230,6 +230,8 @@ func (e escaper) messages(r *chat.Request, _ *terms) error {
 		}
 		switch {
 		case m.Content == nil:
+		case i == len(r.Messages)-1 && t.begunCall != "":
+			e.begunCall(m, t)
 		case m.Role == chat.ToolRole:
 			e.content(m.Content, e.json)
 		default:

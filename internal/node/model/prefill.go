@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -43,13 +45,41 @@ func notePrefill(r *chat.Request, t *terms) error {
 		}
 	case t.binding != nil && t.binding.form != nil:
 		if at := strings.Index(text, t.binding.form.mark); at >= 0 {
-			t.begun = text[at:]
+			read, _ := t.binding.form.reader(t.binding.tools).read(text[at:]) // The answer's reader meets any error again.
+			t.begun, t.begunCall = text[at:], text[at+len(read.Text()):]
 		}
+	}
+	if t.begunCall != "" && slices.ContainsFunc(last.Content.Parts, func(p chat.Part) bool { return p.Text == nil }) {
+		return errors.New("a message that begins a call may hold only text")
 	}
 	if new(nesting).exceeds(t.begun) {
 		return fmt.Errorf("the start of the answer is nested over %d deep", maxNesting)
 	}
 	return nil
+}
+
+// wordsBefore returns the part of begun that is words, in an answer with so many calls.
+func (t *terms) wordsBefore(calls int) string {
+	if calls == 0 {
+		return t.begun
+	}
+	return strings.TrimSuffix(t.begun, t.begunCall)
+}
+
+// begunCall escapes a last message that has begun a call, but for that call's marks. The model and its grammar must see those.
+func (e escaper) begunCall(m *chat.Message, t *terms) {
+	form := t.binding.form.sample() + t.binding.form.between
+	marks := []string{`\x00`} // which no message holds, for a form with none
+	for _, mark := range append(bracketed.FindAllString(form, -1), e.tokens...) {
+		if strings.Contains(form, mark) {
+			marks = append(marks, regexp.QuoteMeta(mark))
+		}
+	}
+	pieces, copied := []string{e.text(strings.TrimSuffix(wordsOf(*m), t.begunCall))}, 0
+	for _, at := range regexp.MustCompile(strings.Join(marks, "|")).FindAllStringIndex(t.begunCall, -1) {
+		pieces, copied = append(pieces, e.text(t.begunCall[copied:at[0]]), t.begunCall[at[0]:at[1]]), at[1]
+	}
+	m.Content = &chat.Content{Text: strings.Join(pieces, "") + e.text(t.begunCall[copied:])}
 }
 
 type prefilledKey struct{}

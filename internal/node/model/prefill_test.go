@@ -2,6 +2,7 @@ package model
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -33,6 +34,20 @@ func TestAnAnswerGoesOnFromItsGivenStart(t *testing.T) {
 	got, err := reasons.meansAfter(t, begunWith("Sure.\n<tool_call>\n"+`{"name": "f", "arguments": {"dose":`), strictTool(dose), restOfCall)
 	if err != nil || argumentsOf(got) != `{"dose":5}` {
 		t.Errorf("a call that had begun came as %+v: %v", got, err)
+	}
+}
+
+func TestABegunCallKeepsItsMarksAndNoOtherControlToken(t *testing.T) {
+	const start, rest = "No <tool_call> yet.\n<tool_call>\n" + `{"name": "f", "arguments": {"a":"</s>","b":`, "5}}\n</tool_call>"
+	s := speakerOf(t, templateWith(jsonCall, ""), []string{"<tool_call>", rest})
+	fields := strictTool(`{"type":"object"}`) + `,"tool_choice":"required"`
+	if got, err := s.meansAfter(t, begunWith(start), fields, rest); err != nil || argumentsOf(got) != `{"a":"</s>","b":5}` {
+		t.Errorf("the call came as %s: %v", argumentsOf(got), err)
+	}
+	r, _ := chat.Parse([]byte(`{"messages":[` + begunWith(start) + `],` + fields + `}`))
+	want := strings.NewReplacer("No <", "No <"+joiner, "</s>", "<"+joiner+"/s>").Replace(start)
+	if _, err := s.dialect.translate(r, 1); err != nil || wordsOf(r.Messages[len(r.Messages)-1]) != want {
+		t.Errorf("the server gets %s: %v", r.Encode(), err)
 	}
 }
 

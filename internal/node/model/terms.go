@@ -30,6 +30,8 @@ type terms struct {
 	serverBindsCalls bool
 	// begun is the start of the JSON or of the call that the model is to finish.
 	begun string
+	// begunCall is the end of begun that is, or may become, a call. What comes before only mentions a mark.
+	begunCall string
 }
 
 // checkSchemas runs first, for every server, so that no step has changed a schema or a tool's place yet.
@@ -70,6 +72,7 @@ var (
 	errBrokenCall   = problem.New(problem.Truncated, "the model's call of a tool is not whole")
 	errNoCall       = problem.New(problem.Rejected, "the model did not call the tool that the request requires")
 	errOtherCall    = problem.New(problem.Rejected, "the model called a tool that the request does not offer")
+	errHiddenCall   = problem.New(problem.Rejected, "the model wrote what may be a call, but not in its template's form or not of a tool that the request offers")
 	errForcedNumber = problem.New(problem.Rejected, "the model server may have cut a number in the model's call, which has 16 digits or an exponent of 0: ask for such numbers as texts")
 	errRepeatedName = problem.New(problem.Rejected, "the model's call gives an argument twice")
 	errNoMatch      = problem.New(problem.Rejected, "the model's answer does not match the request's grammar, pattern or choices")
@@ -121,6 +124,9 @@ func (t *terms) check(said *chat.Output) error {
 	}
 	if t.mustCall && len(calls) == 0 && said.Refusal == "" {
 		return errNoCall
+	}
+	if b := t.binding; b != nil && b.form != nil && b.form.hidesCall(t.wordsBefore(len(calls))+said.Text(), t.tools) {
+		return errHiddenCall
 	}
 	var validation schema.Validation
 	for _, call := range calls {

@@ -22,9 +22,11 @@ type verbatim struct {
 	thoughts *thoughtMarks
 	// marks are the control tokens in the forms of reasoning and calls. The server leaves all others out of the text.
 	marks []string
-	// budget is how many tokens of reasoning the release allows, or -1 for any number.
+	// budget is how many tokens of reasoning the release allows.
 	budget int
 }
+
+const noBudget = -1
 
 func newVerbatim(thoughts *thoughtMarks, calls *callForm, controlTokens []string) *verbatim {
 	forms := thoughts.opener + thoughts.after
@@ -32,7 +34,7 @@ func newVerbatim(thoughts *thoughtMarks, calls *callForm, controlTokens []string
 		forms += calls.sample() + calls.between
 	}
 	marks := slices.DeleteFunc(slices.Clone(controlTokens), func(token string) bool { return !strings.Contains(forms, token) })
-	return &verbatim{thoughts: thoughts, marks: marks, budget: -1}
+	return &verbatim{thoughts: thoughts, marks: marks, budget: noBudget}
 }
 
 type verbatimKey struct{}
@@ -68,6 +70,10 @@ func (v *verbatim) call(ctx context.Context, s *server, request streamed) (*call
 	out := rendered{
 		streamed: request, Marks: v.marks, LastFields: []string{"content", "stop_type", "timings"},
 		Budget: v.budget, Opener: v.thoughts.opener, Closer: strings.TrimSpace(v.thoughts.after),
+	}
+	// At the budget's end the server forces the closing mark, and aborts if the grammar forbids it there. A question can bring that about.
+	if request.Grammar != "" {
+		out.Budget = noBudget
 	}
 	out.Prompt.Text, out.Prompt.Media = prompt, mediaOf(request.Messages)
 	// Some tokenizers put a space before a text, and the server then drops the first token unless the text began with white space.

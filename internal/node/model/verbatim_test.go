@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -248,9 +248,12 @@ func TestAMarkThatIsAControlTokenPartsReasoningFromTheAnswer(t *testing.T) {
 }
 
 // The server counts reasoning by its marks' own tokens, and a grammar by their letters.
-func TestKnownIssueAMarkInOtherTokensEndsALlamaThatHasABudget(t *testing.T) {
-	const text = "</think>\n\n{"
-	s := speakerOf(t, templateWith(jsonCall, `{{ '<think>\n' }}`), []string{"<think>", "</think>", "." + text}, "--reasoning-budget", "3")
-	_, err := s.means(t, jsonMode, "."+text)
-	known.Issue(t, errors.Is(err, problem.ModelFailed) || errors.Is(err, problem.EngineFailed), "the question got %v", err)
+func TestAMarkInOtherTokensEndsNoLlamaThatHasABudget(t *testing.T) {
+	texts := map[string]string{jsonMode: ".</think>\n\n{", strictTool("{}") + `,"tool_choice":"required"`: ".</think>\n\n<tool_call>{"}
+	s := speakerOf(t, templateWith(callWithID, `{{ '<think>\n' }}`), slices.AppendSeq([]string{"<think>", "</think>"}, maps.Values(texts)), "--reasoning-budget", "3")
+	for fields, text := range texts {
+		if _, err := s.means(t, fields, text); errors.Is(err, problem.ModelFailed) || errors.Is(err, problem.EngineFailed) {
+			t.Fatalf("with %s: %v", fields, err)
+		}
+	}
 }
