@@ -66,12 +66,12 @@ func (s *server) extentOf(ctx context.Context, r *chat.Request) (extent, error) 
 		return extent{}, err
 	}
 	tokens, err := tokenize(ctx, s, prompt, true)
-	return extent{prompt: len(tokens), upTo: len(tokens) + *r.MaxTokens, uncounted: true}, err
+	return extent{prompt: len(tokens), upTo: len(tokens) + *r.MaxTokens}, err
 }
 
 // note narrows the extent by an event of the answer. The server may write on after the node has ended an answer, so only its own count is final.
 func (e *extent) note(event *chat.Completion) {
-	if event.Usage != nil && len(event.Choices) == 0 {
+	if e.uncounted = e.upTo > e.prompt; event.Usage != nil && len(event.Choices) == 0 {
 		e.count(event.Usage.CompletionTokens)
 	}
 }
@@ -80,9 +80,13 @@ func (e *extent) count(written int) {
 	*e = extent{prompt: e.prompt, upTo: e.prompt, exactly: e.prompt + written - 1} // The server never reads the last token that it writes.
 }
 
-// recount narrows the extent of a slot whose answer the node has ended, once the server has stopped writing there.
+// recount narrows the extent of a slot whose answer has ended with no count, once the server has stopped writing there.
 // If the server does not say how far it got, the extent stays wide.
 func (s *server) recount(ctx context.Context, slot int, e *extent) {
+	if !e.uncounted {
+		return
+	}
+	e.uncounted = false // A later count could be of another request.
 	for began := time.Now(); time.Since(began) < s.stall; {
 		var slots []struct {
 			Busy   bool `json:"is_processing"`

@@ -62,6 +62,26 @@ func TestAStopStringCostsARecurrentModelNoCache(t *testing.T) {
 	}
 }
 
+func TestAChatThatIsSavedAsItsTurnEndsKeepsItsCacheAfterAStop(t *testing.T) {
+	e := llama(t, "--model", tinymodel.WriteHybrid(t))
+	messages := `{"role":"user","content":"` + record("rash") + `"}`
+	for round := range 3 {
+		for number := 1; number <= 3; number++ {
+			// The bias is for "a".
+			body := `{"max_tokens":1,"stop":"a","logit_bias":{"324":100},"messages":[` + messages + `]}`
+			if err := e.Answer(t.Context(), &node.Question{Method: "POST", Path: chat.Path, Body: []byte(body), Chat: secretOf(number)}, new(recorded)); !errors.Is(err, errEmpty) {
+				t.Fatal(err)
+			}
+			e.slots.saved.mu.Lock()
+			if f := e.slots.saved.find(func(f *savedFile) bool { return f.extent.upTo > f.extent.prompt }); f != nil {
+				t.Errorf("in round %d, a chat was saved with the extent %+v", round, f.extent)
+			}
+			e.slots.saved.mu.Unlock()
+		}
+		messages += `,{"role":"assistant","content":"a"},` + hello
+	}
+}
+
 // The server writes on after a stop string. This sends back all that its slot then holds, which a saved copy shows.
 func TestNoRepeatOfAStoppedAnswerEndsALlamaWithARecurrentState(t *testing.T) {
 	e := llama(t, "--model", tinymodel.WriteHybrid(t))

@@ -168,6 +168,7 @@ func (t *slotTable) completeIn(ctx context.Context, via *server, s *slot, next t
 // vacate returns the work of saving a slot's chat and clearing the slot, which the next chat there would otherwise wait for.
 // It returns nil if that could push another chat out of the files. size is what the chat took when it was last saved.
 func (t *slotTable) vacate(ctx context.Context, s *slot, size int64) func() {
+	t.server.recount(ctx, s.id, &s.extent)
 	save := t.saved.saveEarly(s.tenancy, size)
 	if save == nil {
 		return nil
@@ -183,10 +184,7 @@ func (t *slotTable) vacate(ctx context.Context, s *slot, size int64) func() {
 // handOver leaves a slot either to the given chat, with what there is for it to reuse, or to none. It saves the chat that was there.
 // If it has taken the chat from a file, it returns what that held.
 func (t *slotTable) handOver(ctx context.Context, s *slot, owner salt, public bool) (contents, error) {
-	if s.extent.uncounted && s.current(t.idle) {
-		t.server.recount(ctx, s.id, &s.extent)
-	}
-	s.extent.uncounted = false // The server's count will be of another request.
+	t.server.recount(ctx, s.id, &s.extent)
 	former, cleared := s.tenancy, s.cleared
 	s.cleared = false
 	if former.current(t.idle) && former.owner == owner {
