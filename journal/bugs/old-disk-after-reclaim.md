@@ -17,6 +17,4 @@ The first version of the plot missed the second rule in 5,024 schedules: survivo
 
 **Costs.** After a reclaim the followers copy a snapshot again, and all three replicas must be up. One of `04e153e` must be emptied by hand. Two replicas that start empty cause an election.
 
-**What is left.** Two disks that go back to backups, and lose no signed entry, are noticed by nobody. If one of the newer disks then turns up with a higher term, it wins the election, and the sound replicas give up what was logged since.
-A later test showed that those entries come back from witnesses that keep them. If none does, the log stops until it is restored: `log.TestKnownIssueALostDiskOutranksEntriesThatNoWitnessKeeps`.
-Refusing that disk a vote would not be enough, since replicas that start beside it take its last entry for their floor. Reports would have to carry the cosigned size.
+**What was left.** A disk with a higher term could still outrank acknowledged entries. That was [fixed later](lost-disk-outranks-cosigned-entries.md).

@@ -56,26 +56,43 @@ func checkpointCommand(note []byte) []byte {
 	return append([]byte{machineVersion, commandCheckpoint}, note...)
 }
 
-// apply returns m after a committed command.
-func (m machine) apply(store *merkle.Store, command cryptobyte.String) (machine, error) {
-	if command.Empty() {
-		return m, nil
+// A command is a Raft entry's data, parsed.
+type command struct {
+	kind        uint8 // zero if it does nothing
+	state, note []byte
+	entries     [][]byte
+}
+
+func parseCommand(data cryptobyte.String) (c command, err error) {
+	if data.Empty() {
+		return c, nil
 	}
-	var version, kind uint8
-	if !command.ReadUint8(&version) || version != machineVersion || !command.ReadUint8(&kind) {
-		return m, errFormat
-	}
+	var version uint8
 	switch {
-	case kind == commandCheckpoint:
-		return m.publish(command)
-	case kind == commandEntries, kind == commandState && codec.ReadBlob(&command, &m.state):
-		entries, err := tiles.SplitBundle(command)
-		if err == nil {
-			m.tree, err = store.Append(m.tree, entries)
-		}
-		return m, err
+	case !data.ReadUint8(&version) || version != machineVersion || !data.ReadUint8(&c.kind):
+	case c.kind == commandCheckpoint:
+		c.note = data
+		return c, nil
+	case c.kind == commandEntries, c.kind == commandState && codec.ReadBlob(&data, &c.state):
+		c.entries, err = tiles.SplitBundle(data)
+		return c, err
 	}
-	return m, errFormat
+	return c, errFormat
+}
+
+// apply returns m after a committed command.
+func (m machine) apply(store *merkle.Store, data []byte) (machine, error) {
+	c, err := parseCommand(data)
+	switch {
+	case err != nil || c.kind == 0:
+		return m, err
+	case c.kind == commandCheckpoint:
+		return m.publish(c.note)
+	case c.kind == commandState:
+		m.state = c.state
+	}
+	m.tree, err = store.Append(m.tree, c.entries)
+	return m, err
 }
 
 // otherTree is the error of a machine that meets a checkpoint which is not of its tree.

@@ -110,7 +110,7 @@ func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, di
 		// The top-level generator is ChaCha8, seeded by the operating system.
 		Run: rand.Uint64() | 1, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:    &raft.DefaultLogger{Logger: slog.NewLogLogger(env.Log.Handler(), slog.LevelDebug)},
-		Witnessed: cfg.witnessedOn,
+		Witnessed: cfg.witnessedOn, Cosigned: cosignedOn, Lacks: lacks,
 	}, disk)
 	if err != nil {
 		return nil, err

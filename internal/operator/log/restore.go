@@ -1,11 +1,9 @@
 package log
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -120,15 +118,4 @@ func (n *notary) vouchFor(ctx context.Context, store *merkle.Store, tree merkle.
 // eraOf returns the era of a restore that the witnesses vouched for in note. It is by their clocks, since a replica's may be wrong.
 func (c Config) eraOf(note []byte) consensus.Era {
 	return consensus.Era(max(c.quorumTime(note).Unix(), 0))
-}
-
-// witnessedOn implements consensus.Config.Witnessed.
-func (c Config) witnessedOn(d consensus.Disk) consensus.Era {
-	for _, e := range slices.Backward(d.Entries) {
-		if note, ok := bytes.CutPrefix(e.GetData(), checkpointCommand(nil)); ok {
-			return c.eraOf(note)
-		}
-	}
-	m, _ := parseMachine(d.Snapshot.GetData()) // it was parsed when it was loaded or installed
-	return c.eraOf(m.checkpoint)
 }

@@ -30,6 +30,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 // A cluster has one of these sizes.
@@ -67,6 +69,10 @@ type Config struct {
 	Logger     raft.Logger
 	// Witnessed returns the time of the newest cosigned checkpoint on a disk, applied or not, or zero.
 	Witnessed func(Disk) Era
+	// Cosigned returns that checkpoint's tree, or the zero Tree.
+	Cosigned func(Disk) checkpoint.Tree
+	// Lacks reports whether a disk surely lacks some entry of a cosigned tree.
+	Lacks func(Disk, checkpoint.Tree) bool
 }
 
 // A Core is one run of one replica. It is not safe for concurrent use.
@@ -81,6 +87,9 @@ type Core struct {
 	applied  Position // the last committed entry in any Output
 	caughtUp bool     // the log has reached the floor, in this run
 	current  bool     // and so has applied
+
+	cosigned   checkpoint.Tree // what Config.Cosigned returned
+	cosignedAt Position        // while the log ended here
 
 	silence, timeout int // ticks since a leader was heard, and until a campaign
 

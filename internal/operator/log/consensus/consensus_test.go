@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"encoding/binary"
 	"flag"
 	"runtime"
 	"strings"
@@ -105,6 +106,16 @@ func TestASeedFixesItsSchedule(t *testing.T) {
 		first, _ := simulate(seed, FewestReplicas, sound, oneLife)
 		if second, _ := simulate(seed, FewestReplicas, sound, oneLife); first != second {
 			t.Errorf("seed %d gave %+v, then %+v", seed, first, second)
+		}
+	}
+}
+
+func TestAHelloOfTheLastReleaseIsUnderstood(t *testing.T) {
+	for _, runs := range []*[MostReplicas]uint64{nil, {}} {
+		want := Hello{Term: 4, Last: Position{Term: 4, Index: 9}}
+		wire := Message{From: 1, To: 2, FromRun: 3, Runs: runs, Hello: &want}.Marshal()
+		if m, err := ParseMessage(wire[:len(wire)-binary.Size(want.Cosigned)]); err != nil || *m.Hello != want {
+			t.Errorf("got %+v, %v", m.Hello, err)
 		}
 	}
 }

@@ -16,7 +16,7 @@ func TestAnUnmarkedDiskIsDiscardedBesideAnEmptyPeer(t *testing.T) {
 		{[]Position{{}, {}, {}}, own}, // it may be the last copy
 		{[]Position{marked, own, own}, own},
 	} {
-		cfg := Config{ID: 1, Replicas: MostReplicas, Run: 1, Rand: rand.New(rand.NewPCG(1, 1)), Logger: quiet{}, Witnessed: neverWitnessed}
+		cfg := Config{ID: 1, Replicas: MostReplicas, Run: 1, Rand: rand.New(rand.NewPCG(1, 1)), Logger: quiet{}, Witnessed: neverWitnessed, Cosigned: cosignedOn}
 		core, err := New(cfg, Disk{Promise: Promise{Term: own.Term}, Snapshot: NewSnapshot(own, nil)})
 		must(err)
 		for i, last := range c.reports {
@@ -33,7 +33,7 @@ func TestAnEmptyReplicaThatKnowsNoErasIsToldTheTerm(t *testing.T) {
 	const era, itsRun = Era(1_800_000_000), 77
 	old := Position{Term: 3, Index: 9}
 	for h, wantTold := range map[Hello]bool{{}: true, {Term: 1, Last: genesis}: false, {Term: 3, Last: old}: false, {Term: era.firstTerm(), Last: old}: false} {
-		core, err := New(Config{ID: 1, Replicas: FewestReplicas, Run: 1, Rand: rand.New(rand.NewPCG(1, 1)), Logger: quiet{}, Witnessed: neverWitnessed}, Restored(era, 5, nil))
+		core, err := New(Config{ID: 1, Replicas: FewestReplicas, Run: 1, Rand: rand.New(rand.NewPCG(1, 1)), Logger: quiet{}, Witnessed: neverWitnessed, Cosigned: cosignedOn}, Restored(era, 5, nil))
 		must(err)
 		var challenge uint64
 		told := false

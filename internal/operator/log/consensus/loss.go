@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 // A majority's disks can commit entries that no other replica hears of. If they are all lost, the log goes on without
@@ -17,6 +19,20 @@ const lostTerms = 1 << 14
 func (c *Core) sharesLoss() bool {
 	empty := func(p *peer) bool { return p.reported && p.last.Before(genesis) }
 	return c.promise.Term > 0 && !genesis.Before(c.last()) && slices.ContainsFunc(c.peers, empty)
+}
+
+// outranksWhatItLacks reports whether this log would win an election against a peer's, although it lacks entries that
+// the peer has seen cosigned. Those were committed before their checkpoint was proposed, so Raft puts them into every log that is as
+// current as the peer's. This one is therefore from a branch that a majority's disks have lost, or that began when they were lost.
+func (c *Core) outranksWhatItLacks(h *Hello) bool {
+	return !c.last().Before(h.Last) && h.Cosigned.Size > c.newestCosigned().Size && c.cfg.Lacks(*c.wholeDisk(), h.Cosigned)
+}
+
+func (c *Core) newestCosigned() checkpoint.Tree {
+	if last := c.last(); last != c.cosignedAt {
+		c.cosigned, c.cosignedAt = c.cfg.Cosigned(*c.wholeDisk()), last
+	}
+	return c.cosigned
 }
 
 // contradicts reports whether a present leader's log lacks an entry that this replica has applied. Raft never looks

@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 // A Message goes from one run of a replica to one run of another. It holds a
@@ -29,6 +31,7 @@ type Hello struct {
 	Ask         bool   // a Hello is wanted in return
 	Term        uint64
 	Last        Position
+	Cosigned    checkpoint.Tree // of the newest checkpoint up to Last. Release dd575e06 sends none
 }
 
 // Three replicas speak version 1. Five speak version 2, which has Runs after the header.
@@ -50,7 +53,7 @@ func (m Message) helloFields() []any {
 	if m.Runs != nil {
 		generations = h.Generations[:]
 	}
-	return []any{generations, &h.Challenge, &h.Answer, &h.Ask, &h.Term, &h.Last.Term, &h.Last.Index}
+	return []any{generations, &h.Challenge, &h.Answer, &h.Ask, &h.Term, &h.Last.Term, &h.Last.Index, &h.Cosigned}
 }
 
 // Marshal encodes m.
@@ -93,6 +96,9 @@ func ParseMessage(b []byte) (Message, error) {
 		fields = append(fields, m.helloFields()...)
 	}
 	for _, field := range fields {
+		if _, optional := field.(*checkpoint.Tree); optional && n == len(b) {
+			break
+		}
 		size, err := binary.Decode(b[n:], binary.BigEndian, field)
 		if err != nil {
 			return Message{}, err

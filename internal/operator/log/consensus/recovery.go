@@ -87,6 +87,7 @@ func (c *Core) greet(p *peer, answer uint64, ask bool) {
 		Ask:         ask,
 		Term:        c.promise.Term,
 		Last:        c.last(),
+		Cosigned:    c.newestCosigned(),
 	}})
 }
 
@@ -101,6 +102,10 @@ func (c *Core) stepHello(p *peer, m Message) error {
 	}
 	c.learnGenerations(h.Generations)
 	if !c.meetEra(p, h) {
+		return nil
+	}
+	if c.outranksWhatItLacks(h) {
+		c.Discard()
 		return nil
 	}
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
 // losses is the part of a world in which a majority's disks are lost together. The log goes on from any disk that is
@@ -115,4 +117,39 @@ func (w *world) hideLoss(m *machine, msg Message) (undo func()) {
 		return func() { c.applied = applied }
 	}
 	return func() {}
+}
+
+// command returns a random number, and then the leader's applied index and state, which stand for a cosigned tree.
+// If most disks may be lost it has only the number, since those plots lose nothing that a witness has seen without reclaiming it.
+func (w *world) command(m *machine) []byte {
+	data := binary.BigEndian.AppendUint64(nil, w.rand.Uint64())
+	if w.plot.losesDisks() || w.outlived(m) {
+		return data
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, m.applied), m.state)
+}
+
+func cosignedOn(d Disk) (tree checkpoint.Tree) {
+	for _, e := range slices.Backward(d.Entries) {
+		if data := e.GetData(); len(data) == 24 {
+			tree.Size = number(data[8:])
+			copy(tree.Root[:], data[16:])
+			break
+		}
+	}
+	return tree
+}
+
+// neverLacks checks that no disk would be given up for what it lacks, while only one is damaged at a time.
+func neverLacks(d Disk, tree checkpoint.Tree) bool {
+	at, state := d.Snapshot.GetMetadata().GetIndex(), number(d.Snapshot.GetData())
+	for _, e := range d.Entries {
+		if at < tree.Size {
+			at, state = e.GetIndex(), stateAfter(state, e)
+		}
+	}
+	if at < tree.Size || at == tree.Size && state != number(tree.Root[:]) {
+		panic("a log outranks one whose cosigned entries it lacks")
+	}
+	return false
 }

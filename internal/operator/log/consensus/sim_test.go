@@ -282,7 +282,10 @@ func (w *world) restartLater(m *machine) {
 		if w.flaw == reusesRun {
 			run = 1
 		}
-		core, err := New(Config{ID: m.id, Replicas: w.replicas, Generation: m.generation, Run: run, Rand: w.rand, Logger: quiet{}, Witnessed: neverWitnessed}, m.disk)
+		core, err := New(Config{
+			ID: m.id, Replicas: w.replicas, Generation: m.generation, Run: run, Rand: w.rand, Logger: quiet{},
+			Witnessed: neverWitnessed, Cosigned: cosignedOn, Lacks: neverLacks,
+		}, m.disk)
 		must(err)
 		m.core = core
 		w.load(m)
@@ -302,7 +305,7 @@ func (w *world) tick(m *machine, core *Core) {
 
 func (w *world) propose() {
 	for _, m := range w.running(0) {
-		w.drive(m, func() { m.core.Propose(m.core.Status().Term, binary.BigEndian.AppendUint64(nil, w.rand.Uint64())) })
+		w.drive(m, func() { m.core.Propose(m.core.Status().Term, w.command(m)) })
 	}
 }
 
@@ -425,7 +428,7 @@ func (w *world) apply(m *machine, out Output) {
 		if m.applied++; e.GetIndex() != m.applied {
 			panic("entries were applied out of order")
 		}
-		m.state = (m.state+e.GetTerm())*0x9e3779b97f4a7c15 + number(e.GetData())
+		m.state = stateAfter(m.state, e)
 		if e.GetTerm() < w.since {
 			continue
 		}
@@ -445,6 +448,10 @@ func (w *world) restore(m *machine, s *pb.Snapshot) {
 	if m.applied, m.state = at.Index, number(s.GetData()); at.Term >= w.since && w.history[at.Index] != m.state {
 		panic("a snapshot differs from the history")
 	}
+}
+
+func stateAfter(state uint64, e *pb.Entry) uint64 {
+	return (state+e.GetTerm())*0x9e3779b97f4a7c15 + number(e.GetData())
 }
 
 func number(data []byte) uint64 {
