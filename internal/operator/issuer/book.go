@@ -22,6 +22,9 @@ type book struct {
 	// An account is in Plain if its totals say all about it, which takes far less memory, and otherwise in Holdings.
 	Plain    map[shortID]totals
 	Holdings map[shortID]*holding
+
+	// changed lists the accounts whose holdings have yet to come to rest. It is true for those that changed since the last look.
+	changed map[shortID]bool
 }
 
 type totals struct {
@@ -56,6 +59,8 @@ type holding struct {
 	wanted, reserved int
 	// changed is closed when credit comes or a claim ends. It is nil while nobody waits.
 	changed chan struct{}
+	// stored is the content of its file of spare slots, or nil.
+	stored []byte
 }
 
 // A transfer is all the credit that one book has sent to another. Since it is a total, a message that
@@ -67,7 +72,18 @@ type transfer struct {
 }
 
 func newBook() *book {
-	return &book{[]bookID{bookID(rand.Uint64() | 1)}, map[shortID]totals{}, map[shortID]*holding{}}
+	return &book{[]bookID{bookID(rand.Uint64() | 1)}, map[shortID]totals{}, map[shortID]*holding{}, map[shortID]bool{}}
+}
+
+// cameToRest returns the accounts whose holdings changed before the last call, and not since.
+func (b *book) cameToRest() (ids []shortID) {
+	for id, lately := range b.changed {
+		if b.changed[id] = false; !lately {
+			delete(b.changed, id)
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // open returns an account's holding, which the caller must close.
@@ -83,7 +99,7 @@ func (b *book) open(id shortID) *holding {
 }
 
 func (h *holding) close() {
-	if h.users--; h.users+h.reserved+len(h.Beyond)+len(h.Claims)+len(h.Transfers)+len(h.Abandoned) > 0 {
+	if h.users--; h.users+h.reserved+len(h.Beyond)+len(h.Claims)+len(h.Transfers)+len(h.Abandoned)+len(h.stored) > 0 {
 		return
 	}
 	delete(h.book.Holdings, h.id)
@@ -180,6 +196,7 @@ func (h *holding) mayHoldMore(daily uint64, own int) bool {
 }
 
 func (h *holding) wake() {
+	h.book.changed[h.id] = true
 	if h.changed != nil {
 		close(h.changed)
 		h.changed = nil

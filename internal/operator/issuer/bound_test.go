@@ -1,7 +1,6 @@
 package issuer
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	phonewallet "larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -230,19 +228,6 @@ func TestAQuotaThatTwoIssuersEndedTogetherIsKnownWhileOneIsDown(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestKnownIssueACrashCostsTheBatchOfARequestThatWasGivenUp(t *testing.T) {
-	var lost int
-	synctest.Test(t, func(t *testing.T) {
-		l := &slowLedger{delay: 3 * time.Second}
-		request, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		newQuota(l, 256).takeFor(request, someDay, ada, 128)
-		time.Sleep(time.Minute)
-		lost = 256 - drain(t, slots, newQuota(&l.memoryLedger, 256))
-	})
-	known.Issue(t, lost >= slotSize, "the crash cost %d tokens", lost)
 }
 
 // journal/bugs/reserves-were-free.md says why this is left.

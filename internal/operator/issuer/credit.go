@@ -145,7 +145,7 @@ func (q *quota) lend(ctx context.Context, epoch manifest.LedgerEpoch, query tall
 		}
 		if n < want {
 			reply.Abandoned = maps.Clone(h.Abandoned)
-			q.buy(ctx, epoch, query.Day, h, h.idleClaims(slotsFor(want-n)-h.claimsUnderWay()), new(search))
+			q.buy(ctx, epoch, query.Day, daily, h, h.idleClaims(slotsFor(want-n)-h.claimsUnderWay()), new(search))
 		}
 		reply.Transfers, reply.Unsettled = slices.Clone(h.Transfers), h.mayHoldMore(daily, 0) || q.inherited != nil
 	})

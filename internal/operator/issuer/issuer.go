@@ -5,8 +5,8 @@
 // cannot recognise a token that is spent. It signs only for a valid JWT and under a
 // logged key, and all issuers together sign no token that the ledger has not charged to
 // a day of the account's quota, and only a few under each coming key.
-// It stores its keys, the identity provider's, and from a planned stop to the next start what accounts have paid
-// for and not had. The quota lives in the ledger.
+// It stores its keys, the identity provider's, and what accounts have paid for and not had: whole slots
+// as it runs, and the rest at a planned stop. The quota lives in the ledger.
 package issuer
 
 import (
@@ -109,6 +109,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 
 	quota := newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota))
 	quota.inherit(string(c.DataDir))
+	quota.readSpares(string(c.DataDir))
 	defer func() {
 		if err := quota.bequeath(string(c.DataDir)); err != nil {
 			env.Log.Warn("cannot store the accounts' credit", "error", err)
@@ -151,6 +152,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { deputy.Run(ctx); return nil })
 	g.Go(func() error { accounts.Run(ctx); return nil })
+	g.Go(func() error { quota.keepSpares(ctx, string(c.DataDir), env.Log); return nil })
 	g.Go(func() error { ring.Run(ctx); return nil })
 	g.Go(func() error { cert.Follow(ctx); return nil })
 	return g.Wait()

@@ -167,7 +167,7 @@ func (q *quota) take(ctx context.Context, epoch manifest.LedgerEpoch, t *tally, 
 			if !errors.Is(s.failure, ledger.ErrNotTried) {
 				claims = h.idleClaims(slotsFor(uncovered))
 			}
-			q.buy(ctx, epoch, t.day, h, append(claims, t.walk.claim(h, slotsFor(uncovered)-len(claims))...), &s)
+			q.buy(ctx, epoch, t.day, t.daily, h, append(claims, t.walk.claim(h, slotsFor(uncovered)-len(claims))...), &s)
 		}
 		if h.claimsUnderWay() == 0 {
 			return granted, ledgerFailure(ledger.ErrNotTried)
@@ -197,7 +197,7 @@ func (q *quota) awaitUnlocked(ctx context.Context, done <-chan struct{}) bool {
 
 // buy puts claims to the ledger, and returns at once. They go on even if the phone has gone,
 // since a slot that is won stays to the account's credit. The caller holds the lock.
-func (q *quota) buy(ctx context.Context, epoch manifest.LedgerEpoch, day dayID, h *holding, claims []*claim, s *search) {
+func (q *quota) buy(ctx context.Context, epoch manifest.LedgerEpoch, day dayID, daily uint64, h *holding, claims []*claim, s *search) {
 	if s.buying = len(claims) > 0; !s.buying {
 		return
 	}
@@ -223,6 +223,7 @@ func (q *quota) buy(ctx context.Context, epoch manifest.LedgerEpoch, day dayID, 
 			}
 		}
 		s.buying, s.failures = false, s.failures+failed
+		h.credit(daily) // counts the slots, in case the request has gone
 		h.wake()
 	}()
 }

@@ -110,6 +110,10 @@ func (f *simFleet) makeIssuer(s *simServer) {
 		defer client.CloseIdleConnections()
 		q := newQuota(spends, DefaultDailyQuota)
 		q.inherit(dir)
+		q.readSpares(dir)
+		var keeping sync.WaitGroup
+		defer keeping.Wait()
+		keeping.Go(func() { q.keepSpares(ctx, dir, env.Log) })
 		issuer := newServer(env, f.fixture, f.accounts, q, peers{client, func() []serve.Endpoint { return others }})
 		s.set(issuer)
 		defer s.set(nil)

@@ -55,6 +55,10 @@ func (h *holding) addClaim(r slotRound) *claim {
 	return c
 }
 
+func (h *holding) dropClaim(c *claim) {
+	h.Claims = slices.DeleteFunc(h.Claims, func(other *claim) bool { return other == c })
+}
+
 // idleClaims returns up to n of the claims that are not under way.
 func (h *holding) idleClaims(n int) (idle []*claim) {
 	for _, c := range h.Claims {
@@ -73,6 +77,8 @@ func (h *holding) decide(c *claim, answer error) {
 	switch {
 	case answer == nil && c.Recount:
 		h.addClaim(c.Round + nextRound)
+	case answer == nil && c.Round&spareSlot != 0:
+		h.Totals.Net += slotSize
 	case answer == nil:
 		h.Beyond = append(h.Beyond, uint64(c.Round%nextRound)*slotSize)
 	case !errors.Is(answer, problem.TokenSpent):
@@ -81,7 +87,7 @@ func (h *holding) decide(c *claim, answer error) {
 	case !c.Recount && (c.Unanswered || errors.Is(answer, ledger.ErrSplit)):
 		h.abandon(c.Round, c.Owners)
 	}
-	h.Claims = slices.DeleteFunc(h.Claims, func(other *claim) bool { return other == c })
+	h.dropClaim(c)
 }
 
 // abandon notes owners that will never be credited for a round. If any is new, the round needs a recount.
