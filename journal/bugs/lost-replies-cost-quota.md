@@ -8,6 +8,6 @@
 
 **Fix.** Slots and the stored file are claimed under an owner, which may ask again. Credit moves as running totals. Issuers ask one another about every request, and know an account's last eight. See [the decision](../exact-quota.md).
 
-**What is left.** A phone's repeat is charged again if the issuer that signed it has restarted, or does not answer in 50 ms.
+**What was left.** A phone's repeat was charged again if the issuer that signed it had restarted, or did not answer in 50 ms. That was [fixed later](repeat-charged-after-issuer-is-lost.md).
 
 **Test.** `issuer.TestASpendThatIsGivenUpCostsNoQuota`, `TestLostSpendsCostNoQuota`, `TestLostRepliesCostTheDefaultQuotaNothing`, and `TestSimulatedIssuersSignExactlyTheQuota`.

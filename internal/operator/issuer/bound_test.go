@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 // takeAll is a changed client. It takes all that it can get under each coming key, and then under the key in use.
@@ -246,4 +247,28 @@ func TestKnownIssueAPhoneThatNamesNoReserveGetsNoneAfterAFullDay(t *testing.T) {
 		}
 	})
 	t.Skip("expected to fail: the reserve is a day short")
+}
+
+func TestARepeatIsFreeAfterTheIssuerThatSignedItHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 256)
+		request := must(token.NewRequest(dailyKeys()[f.latest().Token.Epoch].Public(), 32))
+		for i := range 2 {
+			s := f.issuers[i]
+			o := must(s.resolveNow(must(issuing.ParseRuns(request.Body(), true))))
+			o.who, o.counts = ada, true
+			if _, _, err := s.sign(t.Context(), o); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+			s.quota = newQuota(f, 256) // it crashes, and its reply is lost
+		}
+		left := 0
+		for n := 1; n > 0; left += n {
+			n, _ = f.issuers[2].quota.takeFor(t.Context(), must(quotaEpoch(f.latest(), f.witnessed())), ada, slotSize)
+		}
+		if left != 256-32 {
+			t.Errorf("one batch of 32 left %d tokens of 256", left)
+		}
+	})
 }

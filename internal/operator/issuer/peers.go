@@ -36,6 +36,8 @@ type tallyQuery struct {
 	Want      uint16     `json:"want,omitempty"`
 	Book      bookID     `json:"book,omitempty"` // that is to get the credit
 	Transfers []transfer `json:"transfers,omitempty"`
+	// Granted tells the peer that the sender has charged and signed so much of the Request.
+	Granted []int `json:"granted,omitempty"`
 	// SignedByAll tells the peer that the account has had so many tokens.
 	SignedByAll uint32 `json:"signed_by_all,omitempty"`
 }
@@ -127,7 +129,11 @@ func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, erro
 		return tallyReply{}, err
 	}
 	s.quota.claimInherited(ctx, today)
-	if query.Number = cmp.Or(query.Number, today.Number); query.Want == 0 {
+	switch query.Number = cmp.Or(query.Number, today.Number); {
+	case query.Granted != nil && query.Daily > 0:
+		s.quota.tallyOf(query.Number, tallyID{query.Day, query.Daily}).begin(query.Request)(query.Granted)
+		return tallyReply{}, nil
+	case query.Want == 0:
 		return s.quota.report(query), nil
 	}
 	epoch, open := m.LedgerEpoch(manifest.Quota, query.Number)

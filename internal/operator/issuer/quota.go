@@ -79,7 +79,10 @@ func newQuota(ledger spender, daily uint32) *quota {
 func (q *quota) of(a account.Account) token.Quota { return token.Quota(cmp.Or(a.DailyQuota, q.daily)) }
 
 func (q *quota) tally(number uint32, a account.Account) *tally {
-	id := tallyID{dayOf(a.ID, number), uint32(q.of(a))}
+	return q.tallyOf(number, tallyID{dayOf(a.ID, number), uint32(q.of(a))})
+}
+
+func (q *quota) tallyOf(number uint32, id tallyID) *tally {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	t := q.recent[id]

@@ -15,8 +15,8 @@ import (
 const (
 	// maxRepeats bounds the signing that an account gets for nothing.
 	maxRepeats = 3
-	// maxReceipts is how many of an account's latest requests an issuer can recognise. Its devices may ask at once.
-	maxReceipts = 8
+	// maxReceipts is how many of an account's latest requests an issuer can recognise, whichever signed them. Its devices may ask at once.
+	maxReceipts = 32
 	// surveyWait is how long a request waits for the peers' word.
 	surveyWait = 50 * time.Millisecond
 )
@@ -96,16 +96,7 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 				found.granted = reply.Granted
 			}
 		}
-		list := s.peers.list()
-		replies, count := s.peers.ask(ctx, list, query, func(tallyReply) {}), len(list)
-		for limit := time.After(surveyWait); count > 0; count-- {
-			select {
-			case reply := <-replies:
-				add(reply)
-			case <-limit:
-				count = 0
-			}
-		}
+		s.peers.askBriefly(ctx, query, add)
 		add(s.quota.report(query))
 		if uint64(sum) >= t.daily && sum > announced { // two issuers have ended it together, and neither knew
 			s.announceEnd(ctx, t, sum)
@@ -117,6 +108,28 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 			return survey{}, problem.New(problem.Unavailable, "the same request is still under way")
 		}
 	}
+}
+
+// askBriefly sends every peer a query, and passes on the replies that come within surveyWait.
+func (p peers) askBriefly(ctx context.Context, query tallyQuery, got func(tallyReply)) {
+	list := p.list()
+	replies, limit := p.ask(ctx, list, query, func(tallyReply) {}), time.After(surveyWait)
+	for range list {
+		select {
+		case reply := <-replies:
+			got(reply)
+		case <-limit:
+			return
+		}
+	}
+}
+
+// shareReceipt tells the peers what was signed for a request, once its charge is final. A reply is most often
+// lost because its issuer is, so that one cannot be relied on to recognise the repeat.
+func (s *server) shareReceipt(ctx context.Context, t *tally, id requestID, granted []int) {
+	query := t.query()
+	query.Request, query.Granted = id, granted
+	s.peers.askBriefly(ctx, query, func(tallyReply) {})
 }
 
 // announceEnd tells every issuer that an account has had its quota, so that each can refuse it while others are down.

@@ -236,7 +236,8 @@ func (s *server) sign(ctx context.Context, o order) ([]*token.Block, token.Balan
 	}
 	var signed []int
 	b := bill{granted: earlier.granted}
-	if !o.fits(b.granted) {
+	repeat := o.fits(b.granted)
+	if !repeat {
 		if o.counts {
 			end := t.begin(id)
 			defer func() { end(signed) }()
@@ -255,6 +256,9 @@ func (s *server) sign(ctx context.Context, o order) ([]*token.Block, token.Balan
 	had := earlier.charged + b.charged
 	if b.charged > 0 && uint64(had) >= t.daily {
 		s.announceEnd(ctx, t, had)
+	}
+	if o.counts && !repeat {
+		s.shareReceipt(ctx, t, id, signed)
 	}
 	balance := token.Balance{Quota: token.Quota(t.daily), Day: o.today.Number}
 	if !b.ended {

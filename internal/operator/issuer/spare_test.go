@@ -61,7 +61,7 @@ var failedRequests = map[string]func(*testing.T, *quota, *muteLedger){
 		l.mute.Store(false)
 	},
 	"given up while it is signed": func(t *testing.T, q *quota, _ *muteLedger) {
-		charged := must(q.take(t.Context(), someDay, q.tally(someDay.Number, ada), 128))
+		charged, _ := q.take(t.Context(), someDay, q.tally(someDay.Number, ada), 128)
 		(&server{quota: q}).cancel(order{who: ada, today: someDay}, bill{charged: charged})
 	},
 }
