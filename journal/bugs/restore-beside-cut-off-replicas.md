@@ -10,5 +10,4 @@
 
 **Test.** `log.TestAnEntryThatIsCosignedAfterARestoreIsKept`, which plays the old leader's part by hand.
 
-**What is left.** Among five, an old leader that stays paused until the restored log has been cosigned can still strand witnesses that the new leader's first entry has not reached.
-`log.TestKnownIssueALeaderFromBeforeARestoreStrandsALateWitness` shows it. An untried fix: the restore logs an entry of its own, and has every witness cosign that.
+**What was left.** Among five, an old leader that stayed paused through the restore could [strand a witness](paused-leader-strands-witness.md).

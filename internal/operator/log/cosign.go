@@ -64,6 +64,8 @@ type request struct {
 	forWitnesses []byte
 	// serial rises each time that a leader asks the witnesses.
 	serial uint64
+	// withdrawn, unless it is nil, says that nothing more of the request may be sent.
+	withdrawn func() bool
 }
 
 // A cosignature is a witness's checked answer.
@@ -105,7 +107,7 @@ func (l *leadership) cosign(ctx context.Context) {
 			r.published = uint64(r.tree.Size())
 		}
 		serial++
-		asked, r.serial = l.dismiss(), serial
+		asked, r.serial, r.withdrawn = l.dismiss(), serial, l.wasPaused
 		for _, desk := range desks {
 			replace(desk, r.request)
 		}

@@ -8,8 +8,9 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
-// The test plays an old leader of five replicas, which was paused through the restore with an entry that it had committed.
-func TestKnownIssueALeaderFromBeforeARestoreStrandsALateWitness(t *testing.T) {
+// The test plays an old leader of five replicas, whose request to a witness was already on its way when the machine or
+// the network stopped, and arrives after the restore. journal/lost-data-that-stays.md says why this is left.
+func TestKnownIssueARequestFromBeforeARestoreStrandsALateWitness(t *testing.T) {
 	c, archive := startArchived(t, 3)
 	c.expectFork()
 	c.stop(0, 1, 2)

@@ -20,6 +20,8 @@ type leadership struct {
 	required atomic.Pointer[Readers]
 	// outheard says that more gateways reported to some peer than to this leader, when it last compared.
 	outheard atomic.Bool
+	// looked is when the watchdog last found that the process had not been paused.
+	looked atomic.Pointer[time.Time]
 	// leapLogged is when cosign last said that the witnesses' clocks have leapt.
 	leapLogged time.Time
 }
@@ -31,6 +33,7 @@ func (r *replica) leadWhenElected(ctx context.Context, app App) {
 			return
 		}
 		l := &leadership{replica: r, notary: r.latest.Load(), term: v.Term}
+		mark(&l.looked)
 		leading, cancel := context.WithCancel(ctx)
 		var wg sync.WaitGroup
 		wg.Go(func() { l.lead(leading, app) })

@@ -49,6 +49,9 @@ func (w *witness) ask(ctx context.Context, req request) (status int, reply []byt
 	size := uint64(req.tree.Size())
 	index, send := parcel.Count(size)-1, w.keeps() && req.published < size
 	for last, try := ^uint64(0), 0; try < parcel.Wanted+4; try++ {
+		if req.withdrawn != nil && req.withdrawn() {
+			return 0, nil, errors.New("it was not asked, since this replica may no longer lead")
+		}
 		var got witnessReply
 		if send {
 			// A witness that wants the same bundle again lacks its beginning too.

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -180,4 +182,47 @@ func TestADiskOfFiveCountsAsEmptyAmongThree(t *testing.T) {
 	c.start(0, 1, 2)
 	c.add(1)
 	c.audit(0, 1, 2)
+}
+
+// Its peers may have been restored meanwhile, and a witness that took its entry would then be on a dead branch.
+func TestALeaderThatWasPausedOffersNoEntryBeforeItsPeersAgree(t *testing.T) {
+	c := startCluster(t)
+	c.add(3)
+	eventually(t, "every witness has cosigned", func() bool {
+		return !slices.ContainsFunc(c.witnesses, func(w *mockWitness) bool { return w.size() < 3 })
+	})
+	var asked atomic.Int64
+	woken := make(chan struct{})
+	for _, w := range c.witnesses {
+		w.set(func(rw http.ResponseWriter, r *http.Request) {
+			asked.Add(1)
+			select {
+			case <-woken:
+			case <-r.Context().Done():
+			}
+			refuse(rw, r)
+		})
+	}
+	var appending sync.WaitGroup
+	var paused Term
+	var leader int
+	eventually(t, "a leader offers a fourth entry", func() bool {
+		if leading, i := c.lead(); leading != paused {
+			paused, leader = leading, i
+			appending.Go(func() { leading.Append(t.Context(), [][]byte{[]byte("committed before the pause")}, nil) })
+		}
+		return paused.Size() == 4 && asked.Load() >= int64(len(c.witnesses))
+	})
+	c.stop((leader+1)%3, (leader+2)%3)
+	paused.(*term).looked.Store(new(time.Now().Add(-time.Minute)))
+	for _, w := range c.witnesses {
+		w.set(nil)
+	}
+	close(woken)
+	appending.Wait()
+	for i, w := range c.witnesses {
+		if w.size() != 3 {
+			t.Errorf("witness %d has cosigned %d entries", i, w.size())
+		}
+	}
 }

@@ -23,6 +23,8 @@ const (
 
 	// A replica whose loop has not turned for hungAfter, at a prompt pace, waits for its disk.
 	hungAfter = 3 * time.Second
+	// A leader whose watchdog has not run for pausedAfter was paused, and the log may have been restored meanwhile.
+	pausedAfter = 3 * time.Second
 	// A leader commits something at least every idleCommit, so a replica that has applied nothing
 	// for behindAfter is not being kept up to date.
 	idleCommit, behindAfter = 12 * time.Second, 30 * time.Second
@@ -146,7 +148,7 @@ func (r *replica) serveStanding(running context.Context, w http.ResponseWriter, 
 }
 
 // watch is a leader's one watchdog. It hands the lead to a peer that can do the job better, and
-// returns if the disk hangs, which peers notice by themselves, or if the witnesses change.
+// returns after a pause or if the disk hangs, which peers notice by themselves, or if the witnesses change.
 func (l *leadership) watch(ctx context.Context) {
 	var comparing sync.WaitGroup
 	defer comparing.Wait()
@@ -154,11 +156,24 @@ func (l *leadership) watch(ctx context.Context) {
 	defer cancel()
 	comparing.Go(func() { l.compare(ctx) })
 	for sleep.For(ctx, watchEvery) == nil && l.latest.Load() == l.notary {
+		now, last := time.Now(), l.looked.Load()
+		if l.wasPaused() {
+			l.env.Log.Warn("this replica was paused, so it leads again only if its peers and the witnesses agree")
+			return
+		}
+		l.looked.CompareAndSwap(last, &now)
 		if l.hung() {
 			l.env.Log.Error("the disk hangs, so this replica stops leading")
 			return
 		}
 	}
+}
+
+// wasPaused is true from the first instant after a pause until the leadership ends. Raft takes seconds to notice one. A witness that was
+// offered this leader's last entries in that time could be left on a dead branch. The monotonic clock stands still while a machine is suspended.
+func (l *leadership) wasPaused() bool {
+	looked := *l.looked.Load()
+	return max(time.Since(looked), time.Since(looked.Round(0))) > pausedAfter
 }
 
 func (l *leadership) compare(ctx context.Context) {
