@@ -24,7 +24,7 @@ A higher mark is no damage if the replica has copied a quorum since that run, an
 Two more scripted schedules must still void. The oracle is unchanged. A commit is longer now, so the three seeds play other schedules.
 
 **Costs, and what is left.** A ballot is 8 bytes longer, or 4 from a replacement. A commit with a state is 81 bytes longer, or 129 with five. They are written as a batch of a closed epoch, so `dd575e06` still opens the journal.
-A spender of `dd575e06`, or a sighting of such a replica's run, has no number, and can still bring on the void. So can a spender that saw a peer in a run between the copied one and the present one, and this replica in neither.
+A spender of `dd575e06`, or a sighting of such a replica's run, has no number, and can still bring on the void. A spender that saw a peer in a run between the copied one and the present one could too. That was [narrowed later](peer-restart-voids-old-disk.md).
 
 Outside the promise, where two old disks have been vouched for by spenders of two zones, a later spender shows that in fewer cases. It must have seen both disks further on, unless the other was found damaged.
 And one restart hides it once either disk's mark has passed its lost one, where before it took the restarted replica's own.

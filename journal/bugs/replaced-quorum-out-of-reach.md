@@ -17,4 +17,4 @@ Deleting provisioning's refusal of a running quorum: safety no longer needs it, 
 **Tests.** `ledger.TestAReplacedQuorumThatStillRunsAcceptsNothingTwice`, with two and three of three, three of five, and copied disks. `e2e.TestTheEpochAfterTwoReplacementsListsBoth`.
 
 **Costs, and what is left.** About 18 bytes of the manifest for each replaced replica, and three atomic loads and a look at that list for each ballot. A shard with unlisted replacements voids only once the log takes writes.
-Moving a quorum at once loses its tokens even if the disks move too. A gateway of `dd575e06` does not read the list. Two machines that run one folder have one entry.
+Moving a quorum at once loses its tokens even if the disks move too. A gateway of `dd575e06` [does not read the list](../lost-data-that-stays.md). Two machines that run one folder have one entry.

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -125,4 +126,19 @@ func TestAReplacedQuorumThatStillRunsAcceptsNothingTwice(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A client that follows no log reads no list of replacements, and so plays a gateway of dd575e06. journal/lost-data-that-stays.md says why this is left.
+func TestKnownIssueAGatewayOfTheLastReleaseSpendsAgainOnAReplacedQuorum(t *testing.T) {
+	r := start(t, 1)
+	m, _ := r.log.Latest()
+	log, stale := ledgertest.NewLog(m), r.gateway
+	now := r.replaceOutOfReach(2, false, log)
+	r.gateway = r.connect(mtls.Gateway, ledger.ClientConfig{Shards: []ledger.Shard{now[0].Config.Shard}, DigestKeys: r.Client.DigestKeys})
+	for _, replica := range now {
+		replica.Await()
+	}
+	next := rotate(log)
+	err := stale.Spend(t.Context(), next, r.spend(next, 1)[0])
+	known.Issue(t, err == nil, "a token that the new machines had accepted got %v from the old ones", err)
 }

@@ -136,7 +136,8 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		p.heard, p.next, p.answer = true, Announce, reply.Challenge
 		return AskAgain
 	case req.Step == Announce && r.voting:
-		r.runs[from], p.skipped = reply.Run, false
+		p.skipped = false
+		r.noteRun(from, reply.Run)
 		return AskAgain
 	case req.Step == Announce:
 		r.runs[from], p.source = reply.Run, r.sourceIn(from, reply)
@@ -299,7 +300,7 @@ func (r *Replica) startVoting() {
 		r.sawDamage = 0
 		*mark += refillLeap
 	}
-	r.state.Damaged, r.voting = false, true
+	r.state.Damaged, r.voting, r.ended = false, true, nil
 	for i := range r.peers {
 		if p := &r.peers[i]; !p.copied {
 			*p = peer{challenge: p.challenge, skipped: true}

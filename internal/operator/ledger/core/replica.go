@@ -37,6 +37,8 @@ type Replica struct {
 	runs   Runs
 	number RunNumber
 	peers  [MaxReplicas]peer
+	// ended has the latest of the peers' runs that have ended since this run began to vote.
+	ended []RunID
 	// unused says that the run began on a disk that was created and has never voted. vouched is set by Vouch.
 	unused, vouched bool
 	// known is the mark that earlier runs are known to have reached, and shown the highest that spenders have seen beyond it.

@@ -97,7 +97,8 @@ func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
 					// mark that this run is never told of, and so cannot pass.
 					p.asked = Request{}
 				}
-				p.challenge, r.runs[from] = 0, req.Run
+				p.challenge = 0
+				r.noteRun(from, req.Run)
 				reply.Granted = true
 				for _, t := range r.state.Open {
 					reply.Sizes = append(reply.Sizes, Size{t.Epoch, uint32(r.Held(t.Epoch))})

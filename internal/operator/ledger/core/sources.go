@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // A spender that has been away may show a mark from a disk that went back long ago. Every start copies the peers, so the replica
 // has lacked nothing since its next one. To tell that from a disk that is old now, runs are numbered, and a replica stores what each start copied.
 
@@ -45,13 +47,25 @@ func (r *Replica) noteDamage(peer int, run RunID) {
 	}
 }
 
+// maxEnded bounds what a replica remembers of a peer that keeps restarting.
+const maxEnded = 1024
+
+// noteRun takes in a peer's present run. A run that ends while this one votes is no earlier than the one that
+// was copied, so a spender's higher mark from it shows no loss in the source.
+func (r *Replica) noteRun(peer int, run RunID) {
+	if was := r.runs[peer]; r.voting && was != 0 && was != run {
+		r.ended = append(r.ended[max(len(r.ended)+1-maxEnded, 0):], was)
+	}
+	r.runs[peer] = run
+}
+
 // madeGood reports whether the replica has copied a quorum of peers since the run that the spender saw, and the spender knows
 // of nothing that those had lost by then. The replica then lacks nothing, however far that run came.
 func (r *Replica) madeGood(seen Showing) bool {
 	sound := 0
 	for i, source := range r.state.Sources {
 		since := r.voting && source.By == r.number || seen.Number != 0 && seen.Number < source.By
-		if s := seen.Shard[i]; since && (s.Mark <= source.Mark || s.Run == source.Run || s.Run == r.runs[i]) {
+		if s := seen.Shard[i]; since && (s.Mark <= source.Mark || s.Run == source.Run || s.Run == r.runs[i] || slices.Contains(r.ended, s.Run)) {
 			sound++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // Disks are lost or go back one at a time, as fast as the shard makes them good, while spenders come and go. No void is right.
@@ -128,4 +129,55 @@ func TestSchedulesWithTwoOldDisksThatAreFoundAfterARestart(t *testing.T) {
 			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
 		}
 	}
+}
+
+// foundLateBesideRestarts has replica 0 make good an old disk without knowing it. The spender that could tell then reaches only replica 1,
+// in a run that replica 0 never copies. It reaches replica 0 once replica 1 has lost its disk. Replica 0 may have to restart just then.
+func foundLateBesideRestarts(t *testing.T, seed uint64, restart bool) error {
+	w := inService(t, seed)
+	m, peer := w.machines[0], w.machines[1]
+	away := w.goBackUnseen(seed&1 != 0, m)
+	w.restartAll()
+	for i := range 1 + seed>>1&1 {
+		peer.kill()
+		w.vote(peer)
+		w.pass(5, func() { w.spend(w.newSpend(core.Tokens), 3) })
+		if w.pass(400, func() {}); i == 0 {
+			away[1] = w.seen[1]
+		}
+	}
+	w.emptyDisk(1)
+	if restart {
+		m.kill()
+		m.start()
+	}
+	m.process.show(away)
+	w.settle()
+	return w.failure
+}
+
+func TestSchedulesWithASpenderThatSawAPeerInARunThatHasEnded(t *testing.T) {
+	for seed := range uint64(16) {
+		if err := foundLateBesideRestarts(t, seed, false); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// journal/lost-data-that-stays.md says why this is left.
+func TestKnownIssueAReplicaThatRestartsBesideALostDiskIsFoundOldTooLate(t *testing.T) {
+	err := foundLateBesideRestarts(t, 0, true)
+	known.Issue(t, err != nil && strings.Contains(err.Error(), falseAlarm), "%v", err)
+}
+
+// A spender of dd575e06 shows a replica only its own mark. journal/lost-data-that-stays.md says why this is left.
+func TestKnownIssueASpenderOfTheLastReleaseFindsADiskOldTooLate(t *testing.T) {
+	w := inService(t, 0)
+	m := w.machines[0]
+	away := w.goBackUnseen(false, m)
+	w.restartAll()
+	w.emptyDisk(1)
+	m.process.showAs(core.Showing{Sighting: core.Sighting{Run: away[0].Run, Mark: away[0].Mark}, Shape: w.shape, Brief: true})
+	w.settle()
+	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), falseAlarm), "%v", w.failure)
 }

@@ -99,8 +99,12 @@ func (m *machine) start() {
 const graceTicks = 10
 
 func (p *process) show(seen [core.MaxReplicas]core.Sighting) {
+	p.showAs(core.ShowingTo(p.w.shape, p.index, seen))
+}
+
+func (p *process) showAs(showing core.Showing) {
 	p.greeted = true
-	if p.replica.Show(core.ShowingTo(p.w.shape, p.index, seen)) {
+	if p.replica.Show(showing) {
 		p.w.story("%d: replica %d is recalled", p.w.now, p.index)
 		p.after(graceTicks, p.replica.Rejoin)
 	}
