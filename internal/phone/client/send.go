@@ -78,6 +78,9 @@ func (r *run) ended(x *fetch, result call.Result) {
 	r.with(func(now call.Time) { r.call.Ended(now, x.Request, result, x.repeated.Load()) })
 }
 
+// elseAfter is how long a cancel waits for its first relay. Over QUIC, one that has just ended says nothing.
+const elseAfter = 500 * time.Millisecond
+
 // sendAside makes a request that the call wants no report of, and that may outlast it. received may be nil.
 func (r *run) sendAside(request *call.Request, limit time.Duration, received func(context.Context, *call.Offer)) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), limit)
@@ -87,8 +90,14 @@ func (r *run) sendAside(request *call.Request, limit time.Duration, received fun
 	x.received = func(_ []seal.Chunk, o *call.Offer) { received(ctx, o) }
 	r.client.inBackground(func() {
 		defer cancel()
-		if f := x.do(ctx).Fault; f != nil && f.Cause < question.Seat && request.Else != nil {
-			r.sendAside(request.Else, limit, received)
+		sendElse := func() {
+			if request.Else != nil {
+				r.sendAside(request.Else, limit, received)
+			}
+		}
+		doubt := time.AfterFunc(elseAfter, sendElse)
+		if f := x.do(ctx).Fault; doubt.Stop() && f != nil && f.Cause < question.Seat {
+			sendElse()
 		}
 	})
 }
