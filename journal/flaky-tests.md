@@ -47,3 +47,21 @@ We then ran fourteen real-time packages eight times each, with the race detector
 - `TestAFlippedBitInATileIsRepaired` took a witness to have cosigned because a quorum had. It now waits for that witness, and for any proof that was made before the bit flipped.
 
 The log's tests now run by themselves, as the ledger's and the witnesses' do.
+
+## Known issues, and what did not repeat
+
+A `TestKnownIssue` fails when its fault does not show, so those that depend on chance were repeated, with four threads on one core and no race detector. None failed.
+
+| Package | Runs, of all its known issues together |
+|---|---|
+| `server/scenario/gateway` | About 300 |
+| `phone/scenario` | 250 |
+| The issuer and the witness | 100 and 77 |
+| `admit`, `wallet`, `draw` and `world` | About 50 each |
+| `question`, the ledger and the log | 13 to 23 each |
+
+`TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets` [once lost three questions](own-queue.md#measurements) in 150 runs, where it allows 11. It lost none in 43 more, which is too few to say that the cause has gone.
+
+`ledger.TestASlowDiskIsNotOverload` now runs on a simulated clock, so other work cannot make it lose spends.
+[The failure of `dead-relays`](quick-ci.md) repeats on three cores that it shares with tests under the race detector. Its generator ran 6.3 s late and 7.5% of the questions failed, with no promise broken and no answer interrupted.
+The drill then says that its generator was short of CPU. `faults` and `rollout` were not played that way.
