@@ -298,6 +298,13 @@ func TestACallInAnotherFormDoesNotPassForWords(t *testing.T) {
 	}
 }
 
+func TestAStopStringThatCutsACallAfterItsMarkFailsTheAnswer(t *testing.T) {
+	const text = "Done. <tool_call>\n" + `{"name": "f", "arguments": {}}` + "\n</tool_call>"
+	if got, err := speakerOf(t, templateWith(jsonCall, ""), []string{text}).means(t, strictTool("{}")+`,"stop":"\n"`, text); !errors.Is(err, problem.Truncated) {
+		t.Errorf("it came as %q: %v", got.Text(), err)
+	}
+}
+
 func TestLogprobsThatWouldNotMatchTheAnswerAreRefused(t *testing.T) {
 	s := speakerOf(t, templateWith(callWithID, ""), []string{".5 mg"})
 	for messages, fields := range map[string]string{begunWith("Take 1"): `"n":1`, hello: `"stop":" mg"`} {

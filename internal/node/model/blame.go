@@ -38,7 +38,7 @@ func (e *Engine) run(ctx context.Context, j *job) error {
 			e.tester.request(brief)
 			return errHung
 		// llama.cpp reports an error when it cannot parse what a schema made its model write, and may do so on any node.
-		case j.firstToken > 0 && (fault != faultError || !j.constrained), fault == faultUnreachable:
+		case j.firstToken > 0 && (fault != faultError || !j.constrained) && !errors.Is(err, errUnparsed), fault == faultUnreachable:
 			e.tester.request(brief)
 			return problem.New(problem.EngineFailed, "%v", err)
 		case fault == faultStalled:

@@ -17,8 +17,10 @@ type callReader struct {
 	unread string
 	// given is how much of unread the app has written itself.
 	given int
-	out   chat.Output
-	err   error
+	// hasStops says that a stop string may end the answer.
+	hasStops bool
+	out      chat.Output
+	err      error
 
 	// spoke says that the answer has had words, and guess is set while it may or may not go on with bare calls.
 	spoke bool
@@ -76,7 +78,7 @@ func (c *callReader) rewrite(event *chat.Completion) error {
 		c.settleGuess()
 	}
 	switch {
-	case reason == "stop" && !c.whole():
+	case reason == "stop" && (!c.whole() || c.hasStops && c.stage == inWords && strings.Contains(c.unread, c.form.mark)):
 		return errBrokenCall
 	case reason == "stop" && c.calls > 0:
 		choice.FinishReason = new("tool_calls")

@@ -141,6 +141,16 @@ func TestNoQuestionEndsLlama(t *testing.T) {
 	}
 }
 
+func TestAByteThatIsNotUTF8SendsNoQuestionToAnotherSeat(t *testing.T) {
+	for _, template := range []string{toolTemplate, templateWith(jsonCall, "")} {
+		// The biases are for "Z", the byte 0xFF, "Y" and the end.
+		body := chatOf("q", `"temperature":0,"repeat_penalty":10,"logit_bias":{"317":100,"258":90,"316":80,"2":60}`)
+		if a, err := put(t, speakerOf(t, template, nil).Engine, chat.Path, body); !errors.Is(err, problem.ModelFailed) {
+			t.Errorf("got %q, %v", a, err)
+		}
+	}
+}
+
 func TestLlamaPicksFromALongList(t *testing.T) {
 	model, _ := tinymodel.Write(t)
 	e := llama(t, "--model", model)

@@ -39,15 +39,9 @@ func notePrefill(r *chat.Request, t *terms) error {
 	case t.serverBindsCalls && strings.Count(text, "[")+strings.Count(text, "{") > 4*maxNesting:
 		return fmt.Errorf("beside tools, the start of an answer may open %d brackets", 4*maxNesting)
 	case t.validators.Text != nil:
-		text = strings.TrimLeft(strings.TrimPrefix(strings.TrimLeft(text, " \t\r\n"), "```json"), " \t\r\n")
-		if _, err := jsontext.NewDecoder(strings.NewReader(text)).ReadValue(); errors.Is(err, io.ErrUnexpectedEOF) && strings.IndexAny(text, `{["`) == 0 {
-			t.begun = text
-		}
+		t.begun = unfinishedJSON(text)
 	case t.binding != nil && t.binding.form != nil:
-		if at := strings.Index(text, t.binding.form.mark); at >= 0 {
-			read, _ := t.binding.form.reader(t.binding.tools).read(text[at:]) // The answer's reader meets any error again.
-			t.begun, t.begunCall = text[at:], text[at+len(read.Text()):]
-		}
+		t.begun, t.begunCall = t.binding.begunIn(text)
 	}
 	if t.begunCall != "" && slices.ContainsFunc(last.Content.Parts, func(p chat.Part) bool { return p.Text == nil }) {
 		return errors.New("a message that begins a call may hold only text")
@@ -56,6 +50,47 @@ func notePrefill(r *chat.Request, t *terms) error {
 		return fmt.Errorf("the start of the answer is nested over %d deep", maxNesting)
 	}
 	return nil
+}
+
+// unfinishedJSON returns the object or list that a text ends within, or the string that it has begun with and not ended.
+func unfinishedJSON(text string) string {
+	text = strings.TrimLeft(strings.TrimPrefix(strings.TrimLeft(text, " \t\r\n`"), "json"), " \t\r\n")
+	at := strings.IndexAny(text, "{[")
+	if strings.HasPrefix(text, `"`) {
+		at = 0
+	}
+	var in jsontext.Decoder
+	for ; at >= 0; at = strings.IndexAny(text, "{[") {
+		in.Reset(strings.NewReader(text[at:]))
+		value, err := in.ReadValue()
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			return text[at:]
+		}
+		read := len(value)
+		if broken, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+			read = int(broken.ByteOffset)
+		}
+		text = text[at+max(read, 1):]
+	}
+	return ""
+}
+
+// begunIn returns what the reader of calls must see of a given start, and the end of that which is, or may become, a call.
+func (b *binding) begunIn(text string) (begun, call string) {
+	if b.form.open == "" {
+		return text, text
+	}
+	form := b.form.amongWords()
+	at := strings.Index(text, form.mark)
+	if at < 0 {
+		return "", ""
+	}
+	read, _ := form.reader(b.tools).read(text[at:])           // The answer's reader meets any error again.
+	if call = text[at+len(read.Text()):]; b.form.mark == "" { // That reader then takes no words.
+		call = strings.TrimLeft(call, " \n")
+		return call, call
+	}
+	return text[at:], call
 }
 
 // wordsBefore returns the part of begun that is words, in an answer with so many calls.

@@ -13,7 +13,8 @@ func TestAnAnswerGoesOnFromItsGivenStart(t *testing.T) {
 	const dose, rest, restOfCall = `{"type":"object","required":["dose"],"properties":{"dose":{"type":"number","maximum":9}}}`, "5}", "5}}\n</tool_call>"
 	reasons := speakerOf(t, templateWith(jsonCall, ""), []string{rest, restOfCall, `{"dose":5}`})
 	for _, s := range []speaker{reasons, speakerOf(t, toolTemplate, reasons.texts)} {
-		for start, want := range map[string]string{`{"dose":`: rest, "{  \n\"dose\":": rest, "```json\n" + `{"dose": `: rest, "Here it is:": `{"dose":5}`} {
+		for start, want := range map[string]string{`{"dose":`: rest, "{  \n\"dose\":": rest, "```json\n" + `{"dose": `: rest, "Here it is:": `{"dose":5}`,
+			"```\n" + `{"dose":`: rest, `<think>Hm.</think>{"dose":`: rest, `See [1] or [a]: {"dose":`: rest} {
 			for _, field := range []string{jsonMode, `"json_schema":` + dose} {
 				if got, err := s.meansAfter(t, begunWith(start), field, want); err != nil || got.Text() != want {
 					t.Errorf("under %s, %q went on with %q: %v", field, start, got.Text(), err)
@@ -34,6 +35,16 @@ func TestAnAnswerGoesOnFromItsGivenStart(t *testing.T) {
 	got, err := reasons.meansAfter(t, begunWith("Sure.\n<tool_call>\n"+`{"name": "f", "arguments": {"dose":`), strictTool(dose), restOfCall)
 	if err != nil || argumentsOf(got) != `{"dose":5}` {
 		t.Errorf("a call that had begun came as %+v: %v", got, err)
+	}
+}
+
+func TestARequiredBareCallFollowsGivenWords(t *testing.T) {
+	const start, rest = `{"name": "f", "parameters": {"a":`, "5}}"
+	s := speakerOf(t, templateWith(bareCall, ""), []string{start + rest, rest})
+	for given, text := range map[string]string{"Sure. ": start + rest, "Sure. " + start: rest, start: rest} {
+		if got, err := s.meansAfter(t, begunWith(given), strictTool(`{"type":"object"}`)+`,"tool_choice":"required"`, text); err != nil || argumentsOf(got) != `{"a":5}` || got.Text() != "" {
+			t.Errorf("%q went on with %q and %s: %v", given, got.Text(), argumentsOf(got), err)
+		}
 	}
 }
 

@@ -140,7 +140,7 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 		var calls *callReader
 		if b := terms.binding; b != nil && b.form != nil {
 			calls = b.form.reader(b.tools)
-			calls.unread, calls.given = terms.begun, len(terms.begun)
+			calls.unread, calls.given, calls.hasStops = terms.begun, len(terms.begun), len(r.Stop) > 0
 		}
 		end := &ending{terms: terms, contextTokens: e.server.contextTokens}
 		if terms.begun != "" {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -37,6 +38,9 @@ const (
 )
 
 func (f serverFault) Error() string { return string(f) }
+
+// errUnparsed is llama.cpp's error for what its model wrote, such as a byte that is not UTF-8. The model may write that on any node.
+var errUnparsed = fmt.Errorf("%w: it cannot read what its model wrote", faultError)
 
 const (
 	maxEvent = 1 << 20
@@ -335,6 +339,9 @@ func (c *call) event(data []byte, each func(*chat.Completion) error) (last bool,
 	event, err := c.parse(data)
 	if err == nil && event.Failed() && tooLong.Match(data) { // vLLM counts a photo's tokens only once the stream has begun
 		return false, errContextExceeded
+	}
+	if err == nil && event.Failed() && bytes.Contains(event.Error, []byte("Failed to parse input")) {
+		return false, errUnparsed
 	}
 	if err != nil || event.Failed() {
 		return false, faultError
