@@ -146,12 +146,12 @@ func (d *Device) offShift(s *Snapshot, h *draw.Held, at time.Time) bool {
 	if h == nil {
 		return false
 	}
-	last, seat := s.drawable, attest.Seat(h.Seat)
-	if last == nil {
-		if last, _ = s.memory.Recall(d.shipped); last == nil {
-			return false
-		}
+	pools, seat := pool.List(nil), attest.Seat(h.Seat)
+	if s.drawable != nil {
+		pools = s.drawable.Pools()
+	} else if pools = s.memory.Rosters(d.shipped); pools == nil {
+		return false
 	}
-	p := last.Pools()[last.Pools().Of(seat)]
+	p := pools[pools.Of(seat)]
 	return p.Roster.Has(seat) && !p.At(at).Roster.Has(seat)
 }

@@ -148,10 +148,7 @@ func (c *Call) Stay(home pool.Tag) { c.route.region.Home = home }
 func (c *Call) reroute(s *Snapshot) {
 	rs, r := &c.device.regions, &c.route
 	choices := rs.choices(s, c.question.Model, c.isLost)
-	if r.seeksToken && c.token.state == tokenUnused {
-		r.doubt = doubt{}
-		defer c.machine.RegionLost() // once the call is back in its seat's region
-	}
+	foundToken := r.seeksToken && c.token.state == tokenUnused
 	r.seeksToken = r.seeksToken && c.token.state == noToken && !c.isLost(choices[0].Name)
 	to, seated := choices[0], c.seat.seating.Kind != draw.None && !r.seeksToken
 	allowed := rs.under(s.root)
@@ -164,7 +161,7 @@ func (c *Call) reroute(s *Snapshot) {
 			to = own // A seat that has left every roster may still hold the answer, in the region that the call has.
 		}
 	}
-	if seated && to.Home != r.region.Home && !r.doubt.since.IsZero() {
+	if seated && to.Home != r.region.Home && !r.doubt.since.IsZero() && !foundToken {
 		r.left = putLast(r.left, r.region.Name) // It was failing the question, which must not pay to return.
 	}
 	viewsFrom := to
@@ -175,7 +172,9 @@ func (c *Call) reroute(s *Snapshot) {
 		c.machine.TryAgain() // A probe or another call has found a better region.
 	}
 	if c.token.home != to.Home {
-		c.dropToken(to.Home)
+		if c.dropToken(to.Home); foundToken {
+			c.machine.RegionLost() // The seat is not in the token's region, so the question moves there.
+		}
 	}
 	if to.Home != r.region.Home || viewsFrom.Home != r.viewsFrom.Home && viewsFrom.Home == to.Home {
 		r.doubt = doubt{misses: c.machine.Misses()}

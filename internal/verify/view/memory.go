@@ -106,7 +106,17 @@ func (m Memory) Resume(shipped *trustroot.Root, now time.Time) (*Verified, error
 //
 // It checks no signature again. Nothing can be sealed on its word, and whoever could alter it could as well
 // read or write the seats that are stored beside it.
-func (m Memory) Recall(shipped *trustroot.Root) (*Drawable, error) {
+func (m Memory) Recall(shipped *trustroot.Root) (*Drawable, error) { return m.recall(shipped, false) }
+
+// Rosters returns the remembered view's pools with their seats and shifts, even if it had too few live seats, or else nil.
+func (m Memory) Rosters(shipped *trustroot.Root) pool.List {
+	if d, err := m.recall(shipped, true); err == nil {
+		return d.Pools()
+	}
+	return nil
+}
+
+func (m Memory) recall(shipped *trustroot.Root, evenBelowFloor bool) (*Drawable, error) {
 	root, err := m.Root(shipped)
 	if err != nil {
 		return nil, err
@@ -129,7 +139,7 @@ func (m Memory) Recall(shipped *trustroot.Root) (*Drawable, error) {
 	}
 	s := Snapshot{root: root, checkpoint: m.checkpoint, manifest: stored, times: span{m.seen, m.seen, m.seen}}
 	p := &Pending{newDrawable(s, pools), Memory{approval: stored.Approval}}
-	if r := p.judgeFleet(shipped.MinApprovalSerial(), m.pools, m.seen); r != nil {
+	if r := p.judgeFleet(shipped.MinApprovalSerial(), m.pools, m.seen); r != nil && (!evenBelowFloor || r.Reason != BelowFloor) {
 		return nil, r
 	}
 	return p.Drawable(), nil
