@@ -70,6 +70,9 @@ func (c *Call) mayEnter(now Time, l lot) (may, wait bool) {
 		return true, false
 	}
 	if c.probe(now, to); c.isLost(to.Name) {
+		for _, other := range r.others { // All are lost, and any may be back.
+			c.probe(now, other)
+		}
 		return false, false
 	}
 	if r.entering = cmp.Or(r.entering, now.Steady); now.Steady.Sub(r.entering) >= c.probeLimit() {

@@ -50,7 +50,7 @@ func TestNoPhoneIsStrandedWhileASoundSeatCouldAnswer(t *testing.T) {
 // Each of these stories is one in some 10,000. See journal/bugs/rare-strandings.md.
 func TestStoriesWithMovedSeatsAndLateProbes(t *testing.T) {
 	tokens()
-	for _, seed := range slices.Repeat([]int{3012280, 3019204, 3024815, 3042563, 3058235, 3094160, 3099986, 5009140, 5013913}, 5) {
+	for _, seed := range slices.Repeat([]int{3012280, 3019204, 3024815, 3042563, 3058235, 3094160, 3099986, 5009140, 5013913, 5074548}, 5) {
 		if !keepsTheRules(t, seed) {
 			defer t.Fail()
 		}
