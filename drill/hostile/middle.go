@@ -198,7 +198,7 @@ func (o *opened) inspectMessage(head bhttp.Request, content []byte) error {
 // inspect reads an envelope's header and token, as a gateway can.
 func (o *opened) inspect(head bhttp.Request, content []byte) error {
 	header, headerErr := envelope.ParseHeader(content)
-	paid, tokenErr := token.ParseAuthorization(head.Header.Get("authorization"))
+	paid, tokenErr := replies.ParseAuthorization(head.Header.Get("authorization"))
 	if err := errors.Join(headerErr, tokenErr); err != nil {
 		return err
 	}
