@@ -12,4 +12,12 @@
 
 **Found beside them, by reading.** A request that failed for lack of signal ended a question's wait at a pool that was starting, and it paid.
 
-**Tests.** `simulation.TestStoriesWithMovedSeatsAndLateProbes` plays the seven, and fails with any one of the three fixes taken out. The last case of `question/testdata/starting.txt` has the lost signal.
+**The next run,** from seed 5,000,000, found three more before we stopped it at about three quarters.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 5009140 | After a view in which every pool was under its floor, the phone knew no shifts, and paid to leave a held draw that had gone off shift | It reads the shifts from that view |
+| 5013913 | Our [fix for dead issuers](dead-issuers-everywhere-burn-redraws.md) paid to move even if the seat had itself moved to the token's region | It then stays |
+| 5074548 | With every region lost, a barred chat probed only the first, and missed that the second was back | It probes them all |
+
+**Tests.** `simulation.TestStoriesWithMovedSeatsAndLateProbes` plays the ten, each of which failed without its fix. The last case of `question/testdata/starting.txt` has the lost signal.
