@@ -60,8 +60,8 @@ A `TestKnownIssue` fails when its fault does not show, so those that depend on c
 | `admit`, `wallet`, `draw` and `world` | About 50 each |
 | `question`, the ledger and the log | 13 to 23 each |
 
-`TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets` [once lost three questions](own-queue.md#measurements) in 150 runs, where it allows 11. It lost none in 43 more, which is too few to say that the cause has gone.
+`TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets` [once lost three questions](own-queue.md#measurements) in 150 runs, where it allows 11. It lost none in 163 more, which is too few to say that the cause has gone.
 
 `ledger.TestASlowDiskIsNotOverload` now runs on a simulated clock, so other work cannot make it lose spends.
-[The failure of `dead-relays`](quick-ci.md) repeats on three cores that it shares with tests under the race detector. Its generator ran 6.3 s late and 7.5% of the questions failed, with no promise broken and no answer interrupted.
-The drill then says that its generator was short of CPU. `faults` and `rollout` were not played that way.
+[The failure of `dead-relays`](quick-ci.md) repeats on three cores that it shares with tests under the race detector. Its generator ran 6.3 s late and shed 661 questions, or 7.5%. No other question failed.
+Alone on the same cores the drill passed, so the cause lies in its generator's need for CPU. `faults` and `rollout` were not played that way.
