@@ -47,6 +47,11 @@ func (r *Rollout) running() bool { return r != nil && r.Phase == api.Running }
 func (r *Rollout) active() bool  { return r.running() || r != nil && r.Phase == api.Paused }
 func (r *Rollout) terms() Terms  { return *cmp.Or(r.Terms, &Terms{}) }
 
+func (r *Rollout) excepts(seat attest.Seat) bool {
+	_, found := slices.BinarySearch(r.terms().Except, seat)
+	return found
+}
+
 func (r *Rollout) turnOf(s Seat) time.Time {
 	return time.UnixMilli(r.Began).Add(time.Duration(s.Place) * r.Period)
 }

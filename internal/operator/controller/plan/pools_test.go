@@ -207,6 +207,35 @@ func TestEachPoolsRolloutOutlivesTheLogsDisks(t *testing.T) {
 	}
 }
 
+func TestARestoredRolloutGoesOnWhateverTheOtherPoolsHaveDone(t *testing.T) {
+	for _, otherRolled := range []bool{false, true} {
+		w := newPooled(t)
+		if otherRolled {
+			w.roll("small", api.Rollout{Release: releaseD})
+			w.run(10 * time.Minute)
+		}
+		w.roll(w.fleet.Approved()[0].Name, api.Rollout{Release: releaseB})
+		w.run(time.Second)
+		w.fleet, _ = w.history.Recover()
+		w.elect()
+		w.run(5 * time.Minute)
+		w.want(0, releaseB, 30)
+	}
+}
+
+func TestARestoreLeavesTheFirstHalfOfARolloutInHalves(t *testing.T) {
+	w := newPooled(t)
+	w.roll("small", api.Rollout{Release: releaseD, Except: seatsFrom(34, 40).Seats()})
+	w.run(2 * time.Minute)
+	w.want(1, releaseD, 4)
+	w.roll("small", api.Rollout{Release: releaseD, Except: seatsFrom(30, 34).Seats()})
+	w.run(time.Second)
+	w.fleet, _ = w.history.Recover()
+	w.elect()
+	w.run(5 * time.Minute)
+	w.want(1, releaseD, 10)
+}
+
 func TestARestoreKeepsThePoolOfASeatThatIsInNoRoster(t *testing.T) {
 	w := newPooled(t)
 	w.approve(func(t *pool.Table) { t.Pools[1].Roster = seatsFrom(30, 38) })

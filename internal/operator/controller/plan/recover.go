@@ -50,7 +50,8 @@ func (h *History) Manifest(index uint64, m *manifest.Manifest) {
 // it lacks most of the orders, and Recover reports that it has inferred them.
 func (h *History) Recover() (f *Fleet, inferred bool) {
 	m := h.last
-	f = &Fleet{Releases: slices.Clone(h.releases), Seats: make([]Seat, len(m.Seats)), Approval: m.Approval}
+	// Any time will do for the clock, which all pools share, since Resume keeps only ages.
+	f = &Fleet{Releases: slices.Clone(h.releases), Seats: make([]Seat, len(m.Seats)), Approval: m.Approval, Clock: 1}
 	for i, r := range f.Releases {
 		f.Releases[i].Revoked = !slices.Contains(m.Releases, r.Measurement)
 	}
@@ -110,16 +111,14 @@ func (h *History) recoverPool(f *Fleet, orders memo.PoolOrders) {
 	if order.Target == 0 {
 		return
 	}
-	start := time.Unix(0, order.Start)
-	f.Clock = start.UnixMilli()
 	f.Rollout = &Rollout{
 		Target: ReleaseID(order.Target), From: ReleaseID(order.From), Checked: true, Phase: phases[order.Outcome],
-		Start: start, Began: f.Clock, Period: order.Period, Over: order.Over,
+		Start: time.Unix(0, order.Start), Began: f.Clock, Period: order.Period, Over: order.Over,
 		Terms: &Terms{Back: order.Back, Force: order.Force, Waves: int(order.Waves), Except: order.Except.Seats()},
 	}
 	switch order.Outcome {
 	case memo.UnderWay: // It goes on as if it were ordered of a leader that has yet to hear from the fleet, at the pace that it had.
-		f.newStep(start, new(health.Picture), Limits{}).begin(f.Rollout, false)
+		f.newStep(time.UnixMilli(f.Clock), new(health.Picture), Limits{}).begin(f.Rollout, false)
 	case memo.Halted:
 		f.Rollout.Reason = "it had halted before the log was restored"
 	case memo.Done:

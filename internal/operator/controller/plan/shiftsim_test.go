@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -167,8 +168,15 @@ func (s *shiftSim) restore() {
 	}
 	for place, part := range restored.Parts() {
 		was := before.Parts()[place]
+		if r := part.Rollout; r != nil && r.Began != restored.Clock {
+			s.fail("the turns of pool %d count from another time than the restore", place)
+		}
 		for i, seat := range part.Seats {
 			triesAgain := part.Rollout.active() && was.Seats[i].Move == failed
+			excepted := part.Rollout.active() && slices.Contains(part.Rollout.Terms.Except, part.number(i))
+			if old := was.Seats[i]; excepted && cmp.Or(seat.Owed, seat.Release) != cmp.Or(old.Owed, old.Release) {
+				s.fail("the excepted seat %d became %+v", part.number(i), seat)
+			}
 			if part.wanted(seat) != was.wanted(was.Seats[i]) && !triesAgain || seat.Hold != was.Seats[i].Hold {
 				s.fail("seat %d became %+v", part.number(i), seat)
 			}

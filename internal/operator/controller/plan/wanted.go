@@ -23,10 +23,12 @@ func (f *Fleet) wanted(s Seat) ReleaseID {
 }
 
 // wantedApartFromRollout is wanted, as if a rollout that is under way had not been ordered.
-func (f *Fleet) wantedApartFromRollout(s Seat) ReleaseID {
+func (f *Fleet) wantedApartFromRollout(i int) ReleaseID {
+	s := f.Seats[i]
 	switch {
 	case !f.Rollout.active():
 		return f.wanted(s)
+	case f.Rollout.excepts(f.number(i)): // If it has moved, an earlier order did that.
 	case s.Move == restarting || s.Move == moved:
 		return cmp.Or(s.Owed, s.Was, s.Release)
 	}
@@ -56,8 +58,8 @@ func (f *Fleet) orders() (o memo.Orders) {
 // exceptions leaves out revoked releases, whose seats get the pool's.
 func (f *Fleet) exceptions() (list []memo.Exception) {
 	seats := map[ReleaseID][]attest.Seat{}
-	for i, s := range f.Seats {
-		if id := f.wantedApartFromRollout(s); id != f.Current && id != 0 && !f.Releases[id-1].Revoked {
+	for i := range f.Seats {
+		if id := f.wantedApartFromRollout(i); id != f.Current && id != 0 && !f.Releases[id-1].Revoked {
 			seats[id] = append(seats[id], f.number(i))
 		}
 	}
