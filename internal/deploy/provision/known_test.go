@@ -56,6 +56,18 @@ func TestAnAuthorityIsNotRetiredWhileANodeShowsItsCertificate(t *testing.T) {
 	must(t, retire())
 }
 
+func TestAWitnessesAuthorityIsNotRetiredWhileItsPublicPortShowsIt(t *testing.T) {
+	f, top := provisioned(t)
+	witness := top.With(mtls.Witness)[0]
+	party, path := partyOf(witness), f.Path(machineFile(witness.Name, "public.pem"))
+	pair, err := tls.LoadX509KeyPair(path, path)
+	must(t, errors.Join(err, Advance(f, top, party, TLSAuthority, Introduce, Options{}), Advance(f, top, party, TLSAuthority, Activate, Options{})))
+	shown := map[string]*x509.Certificate{witness.PublicAddr(): pair.Leaf}
+	refuses(t, f, "still in use: "+witness.Name, func() error {
+		return Advance(f, top, party, TLSAuthority, Retire, Options{Certificate: func(addr string) *x509.Certificate { return shown[addr] }})
+	})
+}
+
 func TestABackupThatLacksAMachineIsRefused(t *testing.T) {
 	for _, name := range []string{"gateway-3", "platform-4", "relay-3"} {
 		f, backup := grown(t, name)

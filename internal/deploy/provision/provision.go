@@ -129,8 +129,11 @@ func run(f Folder, t *topology.Topology, p Party, opts Options, step func(*job))
 	j := &job{folder: f, topology: t, party: p, opts: opts}
 	j.development = j.isDevelopment()
 	if !j.development {
-		if err := t.CheckProduction(); err != nil {
+		if err := t.CheckProduction(j.stayingReplicas()...); err != nil {
 			return err
+		}
+		if t.CheckProduction() != nil {
+			j.note(`a ledger or log replica still shares its host with another region. Move each with "topology replace --host"`)
 		}
 	}
 	step(j)

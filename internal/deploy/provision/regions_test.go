@@ -58,6 +58,25 @@ func addRegion(t *testing.T, top *topology.Topology) {
 	top.AssignPorts(top.Machines[0].Port)
 }
 
+func TestReplicasLeaveAHostOfAnotherRegionOneAtATime(t *testing.T) {
+	f, top := gainRegion(t) // It has one host.
+	ledger := top.In("us").With(mtls.Ledger)
+	for i := range top.Machines {
+		if m := &top.Machines[i]; m.Region == "us" && m.Role != mtls.Ledger {
+			m.Host = "us.internal"
+		}
+	}
+	mixed := func() bool {
+		return strings.Contains(fmt.Sprint(top.CheckProduction((&job{folder: f, topology: top}).stayingReplicas()...)), "hosts of its own")
+	}
+	if must(t, top.Replace(ledger[0].Name, "us.internal")); mixed() {
+		t.Error("the first replica cannot move alone")
+	}
+	if must(t, top.Replace(top.In("eu").With(mtls.Ledger)[0].Name, "us.internal")); !mixed() {
+		t.Error("a replica can move to a host of another region")
+	}
+}
+
 func TestATopologyThatPutsAnotherRegionFirstIsRefused(t *testing.T) {
 	f, top := gainRegion(t)
 	reordered := *top

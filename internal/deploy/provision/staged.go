@@ -108,11 +108,7 @@ func (j *job) checkOldAuthorityUnused() {
 		if partyOf(m) != j.party {
 			continue
 		}
-		addrs := []string{m.Addr()}
-		for i := range m.Seats {
-			addrs = append(addrs, m.NodeAddr(i))
-		}
-		for _, addr := range addrs {
+		for _, addr := range m.TLSAddrs() {
 			asking.Go(func() error {
 				if shown := j.opts.Certificate(addr); shown != nil && shown.CheckSignatureFrom(old.Leaf) == nil {
 					return fmt.Errorf("%w: %s shows a certificate of it at %s. Copy the folders to the machines first", ErrStillInUse, m.Name, addr)

@@ -42,6 +42,16 @@ func (j *job) lastConfig(name string) (last replicaConfig) {
 	return last
 }
 
+// stayingReplicas names the ledger and log replicas that have been provisioned for their present addresses before.
+func (j *job) stayingReplicas() (names []string) {
+	for _, m := range slices.Concat(j.topology.With(mtls.Ledger), j.topology.With(mtls.Log)) {
+		if last := j.lastConfig(m.Name); slices.Contains(slices.Concat(last.Shard.Replicas, last.Peers), m.Endpoint()) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // hasReplicaOf reports whether a machine that the register has in service was provisioned for that shard. One that is leaving, and whose config is lost, may have been.
 func (j *job) hasReplicaOf(shard uint16, r register) bool {
 	for key, entry := range r {

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 // CheckProduction reports what would let the operator alone break a promise to users.
-func (t *Topology) CheckProduction() error {
+// The replicas that are named as staying may share a host with another region, since they can leave it only one at a time.
+func (t *Topology) CheckProduction(staying ...string) error {
 	var problems []error
 	if t.Accounts == nil {
 		problems = append(problems, errors.New(`key "accounts" is missing, so every phone would share one development account`))
@@ -34,7 +36,7 @@ func (t *Topology) CheckProduction() error {
 			}
 		}
 	}
-	if problems = append(problems, t.mixedHosts()...); problems == nil {
+	if problems = append(problems, t.mixedHosts(staying)...); problems == nil {
 		return nil
 	}
 	return fmt.Errorf("this topology is unfit for production:\n%w\nTo try Blindlot out, set \"development\": true in it", errors.Join(problems...))
@@ -42,12 +44,12 @@ func (t *Topology) CheckProduction() error {
 
 // mixedHosts reports each of the operator's hosts that serves two regions. One name may stand for relays in
 // several places, and a relay reads no question.
-func (t *Topology) mixedHosts() (problems []error) {
+func (t *Topology) mixedHosts(staying []string) (problems []error) {
 	first, reported := map[string]Machine{}, map[string]bool{}
 	for _, m := range t.Machines {
 		host := m.hostKey()
 		switch other, met := first[host]; {
-		case m.Region == "" || m.Role == mtls.Relay || reported[host]:
+		case m.Region == "" || m.Role == mtls.Relay || reported[host] || slices.Contains(staying, m.Name):
 		case !met:
 			first[host] = m
 		case other.Region != m.Region:

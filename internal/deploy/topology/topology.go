@@ -195,6 +195,18 @@ func (m Machine) URL() string { return cmp.Or(m.PublicURL, "https://"+m.PublicAd
 // NodeAddr is where the node of a platform's ith seat listens.
 func (m Machine) NodeAddr(i int) string { return m.addr(firstNodePort + i) }
 
+// TLSAddrs returns every address of m's host at which it may show a certificate.
+func (m Machine) TLSAddrs() []string {
+	addrs := []string{m.Addr()}
+	if m.IsPublic() {
+		addrs = append(addrs, m.addr(publicPort))
+	}
+	for i := range m.Seats {
+		addrs = append(addrs, m.NodeAddr(i))
+	}
+	return addrs
+}
+
 // Endpoint is m as other servers' configs name it.
 func (m Machine) Endpoint() serve.Endpoint {
 	return serve.Endpoint{Name: m.Name, Zone: m.Zone, Addr: m.Addr()}

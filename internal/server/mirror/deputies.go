@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/respond"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -67,7 +68,8 @@ func (m *Mirror) tellIfLogIsDown(h http.Header) {
 }
 
 // confirm notes the reply of a current replica or deputy to a request that was sent then.
-func (m *Mirror) confirm(sent time.Time, reply http.Header) {
+// Its checkpoint was cosigned at least stood earlier, which a mirror that has just started has not watched.
+func (m *Mirror) confirm(sent time.Time, reply http.Header, stood time.Duration) {
 	m.confirmed.advance(sent)
 	ms, notDeputy := strconv.ParseUint(reply.Get(vouchedHeader), 10, 32)
 	m.vouched.advance(sent.Add(-time.Duration(ms) * time.Millisecond))
@@ -79,11 +81,24 @@ func (m *Mirror) confirm(sent time.Time, reply http.Header) {
 	}
 	tag := reply.Get("ETag")
 	if last := m.logTag.Swap(&tag); last == nil || *last != tag {
-		m.logMoved.advance(sent)
+		m.logMoved.advance(sent.Add(-stood))
 	}
 	if !m.logStands() {
 		m.heard.advance(sent)
 	}
+}
+
+// leadOver returns how much later the view was cosigned than any witness cosigned c.
+func (m *Mirror) leadOver(c checkpoint.Cosigned) time.Duration {
+	held := m.state.Load().snapshot
+	if held == nil {
+		return 0
+	}
+	var last int64
+	for _, s := range c.Cosignatures {
+		last = max(last, s.Time)
+	}
+	return max(held.Time().Sub(time.Unix(last, 0)), 0)
 }
 
 // logStands reports whether the log gets nothing cosigned. It is then as good as down, and deputies may still reach the witnesses.

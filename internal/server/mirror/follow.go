@@ -196,7 +196,7 @@ func (m *Mirror) pollAt(ctx context.Context, replica tiles.Client, path, etag st
 	// The time of sending, not of the reply: this process may have been paused
 	// with the reply waiting in its socket.
 	if live {
-		m.confirm(sent, header)
+		m.confirm(sent, header, m.leadOver(n.Cosigned))
 	}
 	return next, live, nil
 }
