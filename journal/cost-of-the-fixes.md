@@ -35,4 +35,20 @@ The total is unchanged within the noise. The second load keeps the machine nearl
 | In the cut's first 10 s, at most 1,000 | 805, 548, 503 | **1,268**, 530, 590 |
 | Afterwards, at most 100 | 73, **360**, 67 | 62, **1,410**, 84 |
 
-So the old release passed twice, and the new code once. Its slowest chunk came 1.1 to 1.2 s late, against under 0.2 s. Neither difference has been traced.
+So the old release passed twice, and the new code once. Its slowest chunk came 1.1 to 1.2 s late, against under 0.2 s.
+
+We then traced shortened copies of that workload, with 18 nodes on six cores of a busy machine. The full scale starved those cores before any cut.
+
+| | `dd575e06` | The new code |
+|---|---|---|
+| Answers that broke, at 100; 200; 400 questions a second | 15 to 17; 117; 229 | 0; 0; 0 |
+| Seconds until the lost seats were out, if the log kept its leader | 0.54 to 0.61, in four runs | 0.58 to 0.69, in five |
+| If the leader was in the lost zone | 1.18 to 1.31, in three | 1.26 to 1.40, in three |
+| p99 wait in the cut's first 10 s, at 100 a second, in ms | 209, 438, 430, 487, 304 | 441, 238, 257, 514, 282 |
+
+**The late chunks are those of answers that used to break.** A node in the lost zone can now finish its answers through that zone's gateway, since [a resume needs no ledger](bugs/ledger-outage-blocks-resumes.md).
+The phone takes three or more resumes, and mostly 1 to 2 s, to find that way. The old release gave those answers up and the drill asked again, which counts neither as a late chunk nor as a failure.
+
+Chance decides whether the leader is in the lost zone, and questions that keep drawing dead seats wait until those are out. That would explain the 1,268, but that run's logs were not kept.
+The 1,410 is not explained. The old release's one failure was in the same row, and in the run beside it.
+The trace also found [an older fault](bugs/repeated-message-waits-for-lost-replica.md).

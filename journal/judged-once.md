@@ -41,3 +41,25 @@ We also booked places in pools, twice, and undid it. The workloads count an answ
 | Only a phone that will wait books, and the longest wait shrinks slowly | 0.667, and refusals took 2.4 s | 0.587 |
 
 Other work shared the cores in all of these runs, most in the last row. A shortage is therefore still left to the nodes for 10 s, and **a question from those seconds can fail late**: `world.TestKnownIssueAQuestionFromTheOnsetOfAShortageFailsLate`.
+
+## The workloads
+
+Each ran three times on `fb707b28`, unchanged and at `small`, on six cores of a machine whose other cores were busy. All twelve runs passed.
+
+| Workload | Goodput | p99 refusal, in ms |
+|---|---|---|
+| `overload.json`, which needs 0.8 and 250 | 0.823; 0.858; 0.840 | 228; 180; 155 |
+| `busy-devices.json`, which needs 0.7 and 2,000 | 0.772; 0.786; 0.769 | 18; 13; 14 |
+| `busy-nodes.json`, which needs 0.7 | 0.940; 0.945; 0.945 | No such row |
+| `faults-in-overload.json`, with `--probes 0.1` | No such row | No such row |
+
+`overload.json` has little to spare in either row. One run of `busy-devices.json` just before requests for room [stopped naming a pool](bugs/room-request-names-its-pool.md) gave 0.834. That change alters no verdict, and we did not trace the difference.
+In one run of `faults-in-overload.json` from then, 4,803 of 102,649 failures took over 2 s, so **not every question that fails does so quickly**.
+
+## What stays open
+
+| Fault | Why |
+|---|---|
+| A nearly full relay's goodput can halve | The model does not show it: from 1.0 to 2.0 times the capacity, goodput over 70 s is 0.94 or more, on `dd575e06` too. Only `experiments/relay/saturate.py` has, so it has no test |
+| Full nodes raise the steering alarm | The test's honest gateway sends what a lying one would. See [the attempt](bugs/overload-raises-steering-alarm.md) |
+| A cold start costs over one phone in ten a redraw | We traced the 19 paid moves of three plays with 30 phones. Seven left a dropped seat before the pool was at its floor, and asked no gateway. Six had just got a bundle from a seat that was not yet listed again. Six left seats that a gateway had blamed, late in the start. Only holding those at dead seats, beside live ones, would save their redraws |
