@@ -54,7 +54,7 @@ Each ran three times on `fb707b28`, unchanged and at `small`, on six cores of a 
 | `faults-in-overload.json`, with `--probes 0.1` | No such row | No such row |
 
 `overload.json` has little to spare in either row. One run of `busy-devices.json` just before requests for room [stopped naming a pool](bugs/room-request-names-its-pool.md) gave 0.834. That change alters no verdict, and we did not trace the difference.
-In one run of `faults-in-overload.json` from then, 4,803 of 102,649 failures took over 2 s, so **not every question that fails does so quickly**.
+In one run of `faults-in-overload.json` from then, 4,847 of 102,649 failures took over 2 s, so **not every question that fails does so quickly**.
 
 ## What stays open
 
