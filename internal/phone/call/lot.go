@@ -146,12 +146,13 @@ func (d *Device) offShift(s *Snapshot, h *draw.Held, at time.Time) bool {
 	if h == nil {
 		return false
 	}
-	pools, seat := pool.List(nil), attest.Seat(h.Seat)
+	var pools pool.List
 	if s.drawable != nil {
 		pools = s.drawable.Pools()
 	} else if pools = s.memory.Rosters(d.shipped); pools == nil {
 		return false
 	}
+	seat := attest.Seat(h.Seat)
 	p := pools[pools.Of(seat)]
 	return p.Roster.Has(seat) && !p.At(at).Roster.Has(seat)
 }
