@@ -9,6 +9,9 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 )
 
 // This file decides when a region is lost, and when it is back.
@@ -210,7 +213,7 @@ type Probe struct {
 	Request *Request
 	Region  string
 	Limit   time.Duration
-	regains bool // a reply ends any loss, since it is not this call that has found the region lost
+	relay   string // through which to ask a gateway, or empty if the call has left the region, and so must not end its loss
 }
 
 // probeLimit leaves a probe twice the three round trips of a new connection.
@@ -222,26 +225,45 @@ func (c *Call) probe(now Time, r Region) {
 		if x := c.Aside(now, question.ViewOnly); x != nil {
 			x.Server = c.choose(now, r.ViewSources(), "", c.route.doubt.asked)
 			c.route.doubt.asked = putLast(c.route.doubt.asked, x.Server)
-			c.enqueue(Probe{x, r.Name, c.probeLimit(), !slices.Contains(c.route.left, r.Name)})
+			p := Probe{Request: x, Region: r.Name, Limit: c.probeLimit()}
+			if !slices.Contains(c.route.left, r.Name) {
+				p.relay = c.choose(now, r.Relays, x.Server, nil)
+			}
+			c.enqueue(p)
 		}
 	}
 }
 
 // Probed takes a probe's reply, by which calls are routed but nothing is drawn.
-// The driver calls it within an update of st, so that no call finds the region answering and yet lost.
+// Relays can outlive their region, so for a lost one it returns a request that names no seat. Report its end with Regain.
 // A region whose view has expired, or is behind the device's, is cut off from the log, and could serve no question.
-func (d *Device) Probed(now Time, st *device.State, p Probe, o *Offer) {
+func (d *Device) Probed(now Time, p Probe, o *Offer) *Request {
 	d.regions.replied = now.Steady
 	shown, err := d.verifier.VerifyCosigned(d.latest.memory, o.Data, now.Wall)
 	if err != nil {
-		return
+		return nil
 	}
-	put(&d.regions.heard, p.Region, now.Steady)
 	if last := d.regions.shown; last == nil || last.Checkpoint().Size <= shown.Drawable().Checkpoint().Size {
 		d.regions.shown = shown.Drawable()
 	}
-	st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return p.regains && l.Of(p.Region) })
-	d.regions.lost = slices.Clone(st.Lost) // A call that waits for a silent region makes no Update.
+	key, err := encap.ParseKeyConfig(shown.Drawable().Manifest().Gateway.Config)
+	if err != nil || p.relay == "" || !slices.ContainsFunc(d.regions.lost, func(l device.Loss) bool { return l.Of(p.Region) }) {
+		put(&d.regions.heard, p.Region, now.Steady)
+		return nil
+	}
+	return &Request{
+		Need: question.Room, Root: p.Request.Root, Server: p.relay, QUIC: !trustroot.IsWhole(p.relay), Stock: d.routes.isStock(now, p.relay),
+		Gateway: key, Mode: encap.Plain, Inner: wholeRequest(exchange.RoomRequest()), ReplySize: exchange.ReplySize,
+	}
+}
+
+// Regain lets new chats be drawn in a region again, if a gateway has replied there.
+func (d *Device) Regain(now Time, st *device.State, region string, result Result) {
+	if result.Fault == nil || result.refused {
+		put(&d.regions.heard, region, now.Steady)
+		st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Of(region) })
+		d.regions.lost = slices.Clone(st.Lost) // A call that waits for a silent region makes no Update.
+	}
 }
 
 // retryLost probes the lost regions that are due, as a question begins. It forgets a loss that is older than any view

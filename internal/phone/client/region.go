@@ -52,8 +52,13 @@ func (r *run) home() pool.Tag { return r.call.Region().Home }
 func (r *run) probe(p call.Probe) {
 	c := r.client
 	r.sendAside(p.Request, p.Limit, func(ctx context.Context, o *call.Offer) {
+		toGateway := askDevice(c, func(now call.Time) *call.Request { return c.device.Probed(now, p, o) })
+		if toGateway == nil {
+			return
+		}
+		result := c.fetchAside(ctx, toGateway, func(context.Context, *call.Offer) {}).do(ctx)
 		_ = device.Update(ctx, c.opts.Storage, func(st *device.State) error { // or the next probe does it
-			c.with(func(now call.Time) { c.device.Probed(now, st, p, o) })
+			c.with(func(now call.Time) { c.device.Regain(now, st, p.Region, result) })
 			return nil
 		})
 	})

@@ -84,10 +84,7 @@ const elseAfter = 500 * time.Millisecond
 // sendAside makes a request that the call wants no report of, and that may outlast it. received may be nil.
 func (r *run) sendAside(request *call.Request, limit time.Duration, received func(context.Context, *call.Offer)) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), limit)
-	request.Meter = new(meter)
-	x := r.client.newFetch(request)
-	x.heard = func() {}
-	x.received = func(_ []seal.Chunk, o *call.Offer) { received(ctx, o) }
+	x := r.client.fetchAside(ctx, request, received)
 	r.client.inBackground(func() {
 		defer cancel()
 		sendElse := func() {
@@ -100,4 +97,11 @@ func (r *run) sendAside(request *call.Request, limit time.Duration, received fun
 			sendElse()
 		}
 	})
+}
+
+func (c *Client) fetchAside(ctx context.Context, request *call.Request, received func(context.Context, *call.Offer)) *fetch {
+	request.Meter = new(meter)
+	x := c.newFetch(request)
+	x.heard, x.received = func() {}, func(_ []seal.Chunk, o *call.Offer) { received(ctx, o) }
+	return x
 }

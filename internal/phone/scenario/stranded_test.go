@@ -56,6 +56,18 @@ func TestAChatPaysToLeaveDeadIssuersOnlyForOthersThatWork(t *testing.T) {
 	}
 }
 
+func TestRelaysThatOutliveTheirGatewaysLureNoPhoneBack(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(_ *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.answerIn("eu", "before")
+		p.failRegion(0, regionFailures["only views work"])
+		for n := range 12 {
+			p.answerIn("us", fmt.Sprint(n))
+			time.Sleep(20 * time.Second)
+		}
+		p.wantRedraws(1)
+	})
+}
+
 func TestABrokenProbeDoesNotMakeAPhoneOffline(t *testing.T) {
 	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		var broken atomic.Bool

@@ -32,6 +32,7 @@ const (
 	resetting       condition = "behind balancers that reset"
 	overloaded      condition = "overloaded for long"
 	noGateways      condition = "without gateways"
+	onlyViews       condition = "without gateways, behind relays that give views"
 	deadNodes       condition = "without nodes"
 	issuersRefusing condition = "without issuers"
 	issuersSilent   condition = "with silent issuers"
@@ -41,7 +42,9 @@ var faults = []condition{refusing, silent, resetting, overloaded, noGateways, de
 
 func (c condition) lacksIssuers() bool { return c == issuersRefusing || c == issuersSilent }
 
-func (c condition) givesViews() bool { return c == well || c == deadNodes || c.lacksIssuers() }
+func (c condition) givesViews() bool {
+	return c == well || c == onlyViews || c == deadNodes || c.lacksIssuers()
+}
 
 // A fleet is the world around one phone.
 type fleet struct {

@@ -73,7 +73,7 @@ func (f *fleet) RoundTrip(req *http.Request) (*http.Response, error) {
 		resp := fabrictest.Problem(problem.Overloaded)
 		resp.Header.Set("Retry-After", strconv.Itoa(refusal.MaxWait))
 		return resp, nil
-	case c == noGateways:
+	case c == noGateways, c == onlyViews && req.Method != http.MethodGet:
 		return fabrictest.Problem(problem.Unavailable), nil
 	case req.Method == http.MethodGet:
 		return fabrictest.Reply(http.StatusOK, view.ContentType, f.view(must(strconv.ParseUint(req.FormValue("size"), 10, 64)))), nil

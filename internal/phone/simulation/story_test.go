@@ -258,6 +258,9 @@ func (s *story) prepareAndWait() {
 func (s *story) failRegion() {
 	s.pause()
 	region, c, closed := pick(s.dice, append(s.allowed[:1:1], s.regions...)...), pick(s.dice, faults...), s.dice.IntN(3) == 0
+	if c == noGateways {
+		c = pick(s.dice, noGateways, onlyViews)
+	}
 	s.note("%s is %s, closed %v", region, c, closed)
 	if s.conditions[region], s.everHadFault = c, true; closed {
 		s.setSeats(manifest.Out, s.seatsIn(region)...)
