@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/keys"
+	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -24,7 +25,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 // A spy is a relay in front of a real one, which also holds the gateways' key.
@@ -115,7 +115,7 @@ func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if lies.view != nil {
 		r.Header.Del(joint.Field) // or the real relay would send its honest view beside the reply
 	}
-	if mode, isOHTTP := outer.ModeOf(r.Header.Get("Content-Type")); isOHTTP {
+	if mode, isOHTTP := hop.ModeOf(r.Header.Get("Content-Type")); isOHTTP {
 		body, err := io.ReadAll(r.Body)
 		if err != nil {
 			return // the phone was killed

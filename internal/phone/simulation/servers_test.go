@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -25,7 +26,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
@@ -99,7 +99,7 @@ func (f *fleet) view(size uint64) []byte {
 }
 
 func (f *fleet) relay(req *http.Request, region string) *http.Response {
-	mode, _ := outer.ModeOf(req.Header.Get("Content-Type"))
+	mode, _ := hop.ModeOf(req.Header.Get("Content-Type"))
 	opener := ohttp.NewRequestOpener(func(uint8) *ohttp.PrivateKey { return gatewayKey }, mode)
 	reply := f.gateway(must(opener.Append(nil, must(io.ReadAll(req.Body)), true)), region)
 	contentType, front := mode.ResponseType(), []byte(nil)

@@ -1,0 +1,13 @@
+# Relays that outlived their region lured phones back until their redraws were gone
+
+**Found by** an independent test, by a model.
+
+**How it showed.** A region's gateways and nodes died, and its relays did not. Every 35 s each phone drew a dead seat and paid to leave, and after 145 s every question failed.
+
+**Cause.** Any good view ended a region's loss, and a relay needs no gateway to give one.
+
+**Fix.** A lost region's view is followed by a request for room, which names no seat. Only a gateway's reply ends the loss.
+
+**What is left.** A gateway that answers beside dead nodes still ends it. That lasts only until the pool closes, or for as long as the log is down.
+
+**Tests.** `scenario.TestRelaysThatOutliveTheirGatewaysLureNoPhoneBack`. The simulation has the fault too, but no rule against a *free* draw in such a region.
