@@ -8,6 +8,8 @@
 
 **Fix.** A lost region's view is followed by a request for room, which names no seat. Only a gateway's reply ends the loss.
 
+**A fault of that fix.** The gateway's reply stopped further probes, and yet did not count against `offline`. The simulation found that four times, first with seed 7010427. It counts now.
+
 **What is left.** A gateway that answers beside dead nodes still ends it. That lasts only until the pool closes, or for as long as the log is down.
 
 **Tests.** `scenario.TestRelaysThatOutliveTheirGatewaysLureNoPhoneBack`. The simulation has the fault too, but no rule against a *free* draw in such a region.

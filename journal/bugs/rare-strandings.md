@@ -20,4 +20,7 @@
 | 5013913 | Our [fix for dead issuers](dead-issuers-everywhere-burn-redraws.md) paid to move even if the seat had itself moved to the token's region | It then stays |
 | 5074548 | With every region lost, a barred chat probed only the first, and missed that the second was back | It probes them all |
 
+**Still open.** With seed 6047876, a chat has no tokens, two regions of three have silent issuers, and one was overloaded just before. Its 30 s end with no answer from the third.
+We have not traced it. `TestKnownIssueAChatRunsOutOfTimeAtTwoRegionsSilentIssuers` shows it.
+
 **Tests.** `simulation.TestStoriesWithMovedSeatsAndLateProbes` plays the ten, each of which failed without its fix. The last case of `question/testdata/starting.txt` has the lost signal.

@@ -261,6 +261,7 @@ func (d *Device) Probed(now Time, p Probe, o *Offer) *Request {
 func (d *Device) Regain(now Time, st *device.State, region string, result Result) {
 	if result.Fault == nil || result.refused {
 		put(&d.regions.heard, region, now.Steady)
+		d.regions.replied = now.Steady
 		st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Of(region) })
 		d.regions.lost = slices.Clone(st.Lost) // A call that waits for a silent region makes no Update.
 	}

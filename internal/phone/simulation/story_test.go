@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -50,11 +51,18 @@ func TestNoPhoneIsStrandedWhileASoundSeatCouldAnswer(t *testing.T) {
 // Each of these stories is one in some 10,000. See journal/bugs/rare-strandings.md.
 func TestStoriesWithMovedSeatsAndLateProbes(t *testing.T) {
 	tokens()
-	for _, seed := range slices.Repeat([]int{3012280, 3019204, 3024815, 3042563, 3058235, 3094160, 3099986, 5009140, 5013913, 5074548}, 5) {
+	rare := []int{3012280, 3019204, 3024815, 3042563, 3058235, 3094160, 3099986, 5009140, 5013913, 5074548, 7010427}
+	for _, seed := range slices.Repeat(rare, 5) {
 		if !keepsTheRules(t, seed) {
 			defer t.Fail()
 		}
 	}
+}
+
+func TestKnownIssueAChatRunsOutOfTimeAtTwoRegionsSilentIssuers(t *testing.T) {
+	tokens()
+	fails := slices.ContainsFunc(slices.Repeat([]int{6047876}, 20), func(seed int) bool { return !keepsTheRules(t, seed) })
+	known.Issue(t, fails, "the chat's 30 s end before it is answered in the third region")
 }
 
 func keepsTheRules(t *testing.T, seed int) bool {
