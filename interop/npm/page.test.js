@@ -42,6 +42,7 @@ test("an answer that is stopped, cut or reloaded leaves only its question, in th
   const endings = new Map([
     ["endless, stopped", () => begun().then(() => page.getByRole("button", { name: "Stop" }).click())],
     [`cut${" word".repeat(200)}`, () => page.getByText("interrupted:").waitFor()],
+    ["limit", () => page.getByText("truncated:").waitFor()],
     ["endless, reloaded", () => begun().then(() => page.reload())],
   ]);
   for (const [question, end] of endings) {

@@ -91,7 +91,9 @@ async function* textOf(response) {
       if (!/^data: ?\{/.test(line)) continue;
       const event = JSON.parse(line.slice("data:".length));
       if (event.error) throw new Error(event.error.message);
-      yield event.choices?.[0]?.delta?.content ?? "";
+      const choice = event.choices?.[0];
+      if (choice?.finish_reason === "length") throw new Error("truncated: the answer was longer than the model may write. Ask for less.");
+      yield choice?.delta?.content ?? "";
     }
   }
 }

@@ -73,7 +73,7 @@ type Seat struct {
 	Switching bool `json:"y,omitempty"`
 	// Unheard says that the seat was excused only because its platform fell silent, which it still is.
 	Unheard bool `json:"u,omitempty"`
-	// Owed is the release of a finished rollout that has yet to move the seat. It outlasts that rollout.
+	// Owed is the release of a finished rollout that has yet to move the seat, or of a pool that it has joined. It outlasts that rollout.
 	Owed ReleaseID `json:"o,omitempty"`
 	// Expected says that the seat has drained to get that release, and should soon serve it.
 	Expected bool `json:"e,omitempty"`
@@ -204,7 +204,7 @@ func (f *Fleet) validate() error {
 		return errors.New("the controller's state names a release that it lacks")
 	}
 	for i, s := range f.Seats {
-		if !known(s.Release) || !known(s.Was) || !known(s.Owed) || s.Move > failed || (s.Move != staying || s.Proving || s.Unheard || s.Owed != 0) && f.Rollout == nil {
+		if !known(s.Release) || !known(s.Was) || !known(s.Owed) || s.Move > failed || (s.Move != staying || s.Proving || s.Unheard) && f.Rollout == nil {
 			return fmt.Errorf("the controller's state of seat %d names a release or a rollout that it lacks", f.number(i))
 		}
 	}

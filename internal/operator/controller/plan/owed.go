@@ -1,13 +1,15 @@
 package plan
 
 import (
+	"cmp"
+
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 // keepDebts notes the seats that a finished rollout has yet to move, and forgets those that need not move any more.
 func (p *step) keepDebts() {
-	r := p.Rollout
+	r := cmp.Or(p.Rollout, &Rollout{})
 	for i := range p.Seats {
 		switch s := &p.Seats[i]; {
 		case s.Move == waiting && r.Phase == api.Done:

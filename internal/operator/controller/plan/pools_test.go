@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -234,6 +235,22 @@ func TestARestoreLeavesTheFirstHalfOfARolloutInHalves(t *testing.T) {
 	w.elect()
 	w.run(5 * time.Minute)
 	w.want(1, releaseD, 10)
+}
+
+func TestSeatsGetTheReleaseOfANewPoolThatHasHadNoRollout(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		w := newPooled(t)
+		w.approve(func(t *pool.Table) {
+			t.Pools[0].Roster, t.Pools[1].Roster = seatsFrom(0, 32), seatsFrom(32, 40)
+			t.Pools[0].Releases = append(slices.Clone(t.Pools[0].Releases), releaseC)
+		})
+		if w.run(time.Second); restored {
+			w.fleet, _ = w.history.Recover()
+			w.elect()
+		}
+		w.run(2 * time.Minute)
+		w.want(0, releaseA, 32)
+	}
 }
 
 func TestARestoreKeepsThePoolOfASeatThatIsInNoRoster(t *testing.T) {

@@ -104,7 +104,9 @@ func (h *History) recoverPool(f *Fleet, orders memo.PoolOrders) {
 					wanted[i] = ReleaseID(e.Release)
 				}
 			}
-			s.Release = cmp.Or(s.Release, wanted[i])
+			if s.Release = cmp.Or(s.Release, wanted[i]); orders.Rollout.Target == 0 && s.Release != wanted[i] {
+				s.Owed = wanted[i]
+			}
 		}
 	}
 	order := orders.Rollout

@@ -74,7 +74,7 @@ func (f *Fleet) joined(n attest.Seat, s Seat) Seat {
 		if r.Target == s.Release { // it has the release, and has yet to serve it
 			s.Move, s.Broken = restarting, true
 		}
-	case r != nil && s.Release != c.Current:
+	case s.Release != c.Current:
 		s.Owed = c.Current
 	}
 	return s
