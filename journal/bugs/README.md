@@ -7,6 +7,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [allof-as-object-crashes-server](allof-as-object-crashes-server.md): An `allOf` that was an object crashed the model server
 - [allof-forces-the-answer](allof-forces-the-answer.md): An `allOf` of several objects forced another answer than the model's
 - [allof-makes-any-value-an-object](allof-makes-any-value-an-object.md): An `allOf` of anything but objects could only be `{}`
+- [answer-loses-its-first-space](answer-loses-its-first-space.md): An answer lost its first white space under a template with reasoning
 - [answers-break-with-no-fault](answers-break-with-no-fault.md): Answers broke under load with no fault
 - [any-value-becomes-object](any-value-becomes-object.md): A value of any type could only be an object
 - [archive-never-checks-itself](archive-never-checks-itself.md): An archive with a flipped bit was called whole
@@ -23,17 +24,22 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [bad-sector-in-digest-keys](bad-sector-in-digest-keys.md): A bad sector in `digest-keys` stopped a ledger replica at every start
 - [bad-sector-stops-ledger-replica](bad-sector-stops-ledger-replica.md): A ledger replica with a bad sector never started again
 - [balancers-resets-look-like-overload](balancers-resets-look-like-overload.md): A misconfigured balancer's resets looked like overload
+- [begun-json-after-words-is-missed](begun-json-after-words-is-missed.md): JSON that the app had begun after other text was not seen as begun
 - [binding-takes-done-for-finish](binding-takes-done-for-finish.md): The mobile binding took a bare `[DONE]` for a finished chat
 - [blame-for-a-crash](blame-for-a-crash.md): A crash was blamed on innocent questions
 - [blip-halts-sound-rollout](blip-halts-sound-rollout.md): A cut of 4 s at one machine halted a sound rollout
+- [braces-fail-beside-bare-calls](braces-fail-beside-bare-calls.md): Words with a brace failed beside tools, under a template like Llama 3's
 - [brackets-in-a-result-are-rejected](brackets-in-a-result-are-rejected.md): A tool's plain text was rejected as nested JSON
 - [browser-runs-out-of-connections](browser-runs-out-of-connections.md): A browser's answers failed when its connections ran out
 - [burst-fails-questions](burst-fails-questions.md): A burst failed questions that there was time for
 - [busy-issuer-forgets-credit](busy-issuer-forgets-credit.md): A busy issuer forgot an account's credit
+- [cache-test-without-a-hit](cache-test-without-a-hit.md): One seed of the prompt cache's test had no hit
 - [call-name-holds-control-token](call-name-holds-control-token.md): A call's or tool's name was read as control tokens
+- [call-passes-for-words](call-passes-for-words.md): A whole call passed for a finished answer in words
 - [canary-becomes-current](canary-becomes-current.md): A trial on one seat became the fleet's release
 - [canary-pages-while-all-is-answered](canary-pages-while-all-is-answered.md): `CanaryUnanswered` fired while every question was answered
 - [cancel-overtakes-question](cancel-overtakes-question.md): A cancel that overtook its question was forgotten
+- [cancel-waits-for-a-dead-relay](cancel-waits-for-a-dead-relay.md): A cancel waited 3 s for a relay that had gone
 - [cancelled-chat-leaves-guard](cancelled-chat-leaves-guard.md): A chat that was given up left the cache's guard too early
 - [catching-up-seat-marked-restarting](catching-up-seat-marked-restarting.md): A dead seat that was owed a release was marked as restarting for good
 - [catching-up-unwatched](catching-up-unwatched.md): Nothing watched a seat that caught up with a finished rollout
@@ -50,6 +56,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [conditional-property-cannot-be-written](conditional-property-cannot-be-written.md): A property under `then`, or one that was only required, could never be written
 - [conditions-double-a-tool](conditions-double-a-tool.md): Each conditional rule doubled a tool
 - [control-tokens-in-text](control-tokens-in-text.md): Users' text was read as the model's control tokens
+- [crash-costs-given-up-batch](crash-costs-given-up-batch.md): An issuer's crash cost the batch of a request that had been given up
 - [crash-in-redraw-empties-budget](crash-in-redraw-empties-budget.md): A crash while a redraw was saved cost the others
 - [crash-looks-like-the-users-fault](crash-looks-like-the-users-fault.md): After a crash, released phones no longer said that the question may be sound
 - [crash-restarts-neighbour-seats](crash-restarts-neighbour-seats.md): One node's crash restarted its platform's other seats
@@ -68,6 +75,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [dead-branch-holds-reclaim](dead-branch-holds-reclaim.md): A leader offered a dead branch for ever
 - [dead-branch-no-shorter-strands-witness](dead-branch-no-shorter-strands-witness.md): A dead branch that the log has not outgrown strands a witness that restarts
 - [dead-fleet-locks-out-approvals](dead-fleet-locks-out-approvals.md): A dead fleet locked out the approval that would mend it
+- [dead-issuers-everywhere-burn-redraws](dead-issuers-everywhere-burn-redraws.md): An outage of every region's issuers spent all of a device's redraws
 - [dead-nameserver-freezes-provider-keys](dead-nameserver-freezes-provider-keys.md): One dead nameserver kept an issuer from reading the provider's keys
 - [dead-tunnels-hold-a-question](dead-tunnels-hold-a-question.md): Connections that led nowhere held a question for 4 s
 - [dead-wallet-fails-questions](dead-wallet-fails-questions.md): A wallet of dead tokens failed question after question
@@ -84,6 +92,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [done-rollout-names-no-dead-seat](done-rollout-names-no-dead-seat.md): A rollout that was done did not name every seat that it had left
 - [doubt-was-quota-exceeded](doubt-was-quota-exceeded.md): An account with quota left was told that it had none
 - [draft-approves-revoked-chip](draft-approves-revoked-chip.md): The approval that admitted a seat never checked its chip
+- [dropped-pool-keeps-its-release](dropped-pool-keeps-its-release.md): A dropped pool's seats brought its release into the first pool
 - [earlier-calls-numbers-rounded](earlier-calls-numbers-rounded.md): Numbers in earlier calls reached the model rounded
 - [early-photo-fails-question](early-photo-fails-question.md): An early photo made questions fail
 - [early-photo-restarts-at-20-s](early-photo-restarts-at-20-s.md): An early photo's upload started again at 20 s
@@ -109,6 +118,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [failover-halts-rollout](failover-halts-rollout.md): A new leader held old exits against a sound release
 - [false-date-holds-victim-at-floor](false-date-holds-victim-at-floor.md): Relays that set their `Date` back held a victim at the floor
 - [false-wait-for-stopped-words](false-wait-for-stopped-words.md): A request was told to wait ten minutes, and then a day
+- [far-seat-ends-a-stride-later](far-seat-ends-a-stride-later.md): A seat 8 to 10 ms away ended its answers a stride after the others
 - [far-witnesses-prevent-handover](far-witnesses-prevent-handover.md): Far witnesses kept a leader that could not reach them from handing over
 - [far-witnesses-prevent-idle-handover](far-witnesses-prevent-idle-handover.md): With far witnesses and an idle log, a leader that was cut off from them never handed over
 - [fast-clock-refused-by-old-gateways](fast-clock-refused-by-old-gateways.md): Before the gateways of `04e153e`, a phone with a wrong clock needs two relays
@@ -120,6 +130,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [first-manifest-wrong-clock](first-manifest-wrong-clock.md): One wrong clock dated a new fleet's keys days ahead
 - [first-release-before-the-ledger](first-release-before-the-ledger.md): A new fleet voided its first epoch if a ledger replica started late
 - [flaky-refusals-blame-the-user](flaky-refusals-blame-the-user.md): A server that said 400 at random had sound questions rejected
+- [flood-resets-resumes-over-tcp](flood-resets-resumes-over-tcp.md): An overloaded relay reset resumes that came over TCP
 - [floods-starve-parts-and-cancels](floods-starve-parts-and-cancels.md): A flood of parts or cancels shut out sound ones
 - [forced-tool-ignored](forced-tool-ignored.md): A forced tool gave a call of another
 - [fork-signed-before-blind-witnesses](fork-signed-before-blind-witnesses.md): With no witness that shows its branch, two lost disks can make the log sign a fork
@@ -164,6 +175,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [hedges-keep-relays-behind](hedges-keep-relays-behind.md): Hedges kept overloaded relays behind
 - [heif-keeps-colour-profile](heif-keeps-colour-profile.md): A HEIF or AVIF kept its ICC profile
 - [heif-keeps-thumbnail](heif-keeps-thumbnail.md): A HEIF kept its thumbnails and other pictures
+- [held-first-output-takes-a-chunk-along](held-first-output-takes-a-chunk-along.md): A near seat's first output could take the next chunk along
 - [hello-over-ipv6-minimum](hello-over-ipv6-minimum.md): The phone's QUIC hello was too large for the smallest IPv6 path
 - [helm-rollback-never-reaches-broken-pod](helm-rollback-never-reaches-broken-pod.md): Undoing a Helm upgrade never reached the broken pod
 - [helper-passes-answer-cut-at-limit](helper-passes-answer-cut-at-limit.md): A busy loop over `.stream()` never learnt that its answer had met the limit
@@ -177,6 +189,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [hung-monitor-stays-green](hung-monitor-stays-green.md): A monitor that hung kept its verdict green
 - [hybrid-model-never-starts](hybrid-model-never-starts.md): The node's check of the cache crashed llama.cpp with a recurrent model
 - [idle-http2-holds-a-megabyte](idle-http2-holds-a-megabyte.md): An idle HTTP/2 connection held a megabyte
+- [instant-of-a-pools-death](instant-of-a-pools-death.md): A question spent every redraw in a pool whose gateways blamed each dead seat
 - [integer-bounds-cut-numbers](integer-bounds-cut-numbers.md): A 64-bit bound made every integer one digit
 - [integer-or-number-refused](integer-or-number-refused.md): A range of `["integer","number"]` with no integer in it was refused
 - [interrupted-rotation-loses-log-key](interrupted-rotation-loses-log-key.md): After an interrupted `provision rotate`, its own advice deleted the log's key
@@ -214,14 +227,17 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [light-phone-asks-no-opinion](light-phone-asks-no-opinion.md): The drill's light phone crashed when it had to ask a gateway's opinion
 - [limits-of-a-head](limits-of-a-head.md): Two limits on heads were not kept
 - [line-ends-stop-renewals](line-ends-stop-renewals.md): A `ca.pem` with Windows line ends stopped provisioning
+- [live-relays-lure-phones-back](live-relays-lure-phones-back.md): Relays that outlived their region lured phones back until their redraws were gone
 - [log-outage-needs-two-relays](log-outage-needs-two-relays.md): With the log down, a phone needed two relays
 - [log-pause-in-zone-outage-ends-proxy](log-pause-in-zone-outage-ends-proxy.md): A pause of the log in a zone's outage stopped a proxy
 - [log-restart-with-one-down](log-restart-with-one-down.md): With one of three log replicas dead, a restart of a second stops the log
 - [log-without-witnesses-idles-deputies](log-without-witnesses-idles-deputies.md): A log that lost only its way to the witnesses stopped every question
+- [logprobs-repeat-prefill](logprobs-repeat-prefill.md): With `logprobs` and tools, an answer repeated its given start
 - [lone-allof-drops-its-neighbours](lone-allof-drops-its-neighbours.md): An `allOf` with one member dropped the type and range beside it
 - [long-name-crashes-server](long-name-crashes-server.md): One long name of a property crashed the model server
 - [long-no-proxy-stops-npm](long-no-proxy-stops-npm.md): A long `NO_PROXY` kept the npm package from starting
 - [long-pause-costs-a-batch](long-pause-costs-a-batch.md): A long pause of the ledger costs an account the batch that it had asked for
+- [long-prompts-keep-seat](long-prompts-keep-seat.md): A server that fails only prompts longer than any it has answered keeps its seat
 - [long-refusal-wedges-relay](long-refusal-wedges-relay.md): One long refusal wedged a relay's link
 - [longer-dead-branch-hides-kept-entries](longer-dead-branch-hides-kept-entries.md): A longer dead branch hid the entries that five witnesses kept
 - [longer-route-to-gateways-throttles-relays](longer-route-to-gateways-throttles-relays.md): Distance was taken for a queue
@@ -229,6 +245,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [lost-connection-forfeits-the-heir](lost-connection-forfeits-the-heir.md): One lost connection cost a stopping ledger replica its heir
 - [lost-digest-key-bound-for-good](lost-digest-key-bound-for-good.md): A digest key that was lost with the desk stopped all tokens for good
 - [lost-disk-in-log-outage-gets-no-keys](lost-disk-in-log-outage-gets-no-keys.md): A machine that lost its disk while the log was down got no keys
+- [lost-disk-outranks-cosigned-entries](lost-disk-outranks-cosigned-entries.md): A lost disk that turned up outranked cosigned entries
 - [lost-replies-cost-quota](lost-replies-cost-quota.md): Lost replies cost quota
 - [lying-gateway-evicts-survivors](lying-gateway-evicts-survivors.md): With most seats dead, one gateway could evict the survivors
 - [machine-replaced-in-upgrade-accepted](machine-replaced-in-upgrade-accepted.md): A machine that was replaced during an upgrade was still accepted
@@ -311,6 +328,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [one-dead-relay-ends-calls](one-dead-relay-ends-calls.md): One dead relay ended calls after 3 s
 - [one-failed-test-rejects-all-chats](one-failed-test-rejects-all-chats.md): One failed chat at start made a node reject every chat
 - [one-host-keeps-questions-out](one-host-keeps-questions-out.md): One host left a relay 30 questions a second
+- [one-node-hides-a-dead-majority](one-node-hides-a-dead-majority.md): One node could put off the news that most others had died
 - [one-pause-blinds-the-hedge](one-pause-blinds-the-hedge.md): One pause made a phone wait 10 s on a silent relay
 - [one-pool-shuts-out-the-others](one-pool-shuts-out-the-others.md): One full or dead pool shut out the others
 - [one-regions-batch-hides-a-restore](one-regions-batch-hides-a-restore.md): One region's batch hid a restore from another region
@@ -342,17 +360,22 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [page-counts-paused-witnesses](page-counts-paused-witnesses.md): The monitor's page counted paused witnesses
 - [page-counts-retired-seats](page-counts-retired-seats.md): The monitor's page counted retired seats in a rollout
 - [page-freezes-under-selection](page-freezes-under-selection.md): Selected text froze its part of the monitor's page
+- [page-passes-cut-answer](page-passes-cut-answer.md): The chat page showed a cut answer as finished
 - [page-shows-old-verdict](page-shows-old-verdict.md): Back showed the monitor's old verdict
 - [page-states-wrong-times](page-states-wrong-times.md): The monitor's page gave bounds as times
 - [page-stays-red-after-dip](page-stays-red-after-dip.md): The monitor's page did not say that a dip was over
 - [part-goes-to-the-next-node](part-goes-to-the-next-node.md): A part went to a seat's next node, while the former waited for it
 - [pattern-drops-schema](pattern-drops-schema.md): A `\d` in a pattern made llama.cpp drop the whole schema
+- [paused-leader-strands-witness](paused-leader-strands-witness.md): A leader that was paused through a restore stranded a witness
+- [peer-restart-voids-old-disk](peer-restart-voids-old-disk.md): A peer's restarts let a disk that had been made good void its shard
 - [photo-answer-dies-in-short-outage](photo-answer-dies-in-short-outage.md): Two seconds offline ended the answer to a photo
 - [photo-behind-a-5-s-queue](photo-behind-a-5-s-queue.md): Behind a queue of 5 s, a large question waits out its deadline
+- [photo-sent-three-times-misses-deadline](photo-sent-three-times-misses-deadline.md): A photo that was sent again reached no node for 16 s
 - [photo-stuck-behind-bought-relay](photo-stuck-behind-bought-relay.md): Behind a bought relay, one paused gateway failed photos
 - [plain-resume-looks-like-overload](plain-resume-looks-like-overload.md): Resumes in plain mode look like overload
 - [planned-restart-loses-credit](planned-restart-loses-credit.md): A planned restart of an issuer lost each account's credit
 - [port-taken](port-taken.md): Another local user takes the proxy's port while it is down
+- [prefilled-call-is-doubled](prefilled-call-is-doubled.md): A call that the app had begun came twice
 - [prepared-photo-held-behind-bought-relay](prepared-photo-held-behind-bought-relay.md): Behind a bought relay, a paused gateway failed prepared photos
 - [properties-beside-union-dropped](properties-beside-union-dropped.md): Properties beside a union or a `$ref` could never be written
 - [prove-refused-by-topology](prove-refused-by-topology.md): The topology refused `controller.prove`
@@ -364,6 +387,9 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [quick-retry-overtakes-reset](quick-retry-overtakes-reset.md): Through the proxy, a quick retry overtook the record of its time-out
 - [quorum-bears-one-bad-witness](quorum-bears-one-bad-witness.md): Some trust roots bore only one bad witness
 - [quota-lost](quota-lost.md): An account lost far more of its quota than 15 tokens
+- [rare-strandings](rare-strandings.md): Seven stories of 100,000 spent a redraw in a dead pool, or stranded a chat
+- [real-switch-is-refused](real-switch-is-refused.md): A genuine NVSwitch's report was refused
+- [reasoning-budget-aborts-server](reasoning-budget-aborts-server.md): A budget for reasoning aborts llama.cpp beside a grammar
 - [reasoning-lost-between-calls](reasoning-lost-between-calls.md): A model lost its own reasoning between calls of tools
 - [receipt-passes-without-approval](receipt-passes-without-approval.md): One byte of a receipt switched off the check of its approval
 - [receipt-with-unlogged-root](receipt-with-unlogged-root.md): A receipt could name a trust root that was never logged
@@ -387,9 +413,11 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [removed-issuer-gets-new-keys](removed-issuer-gets-new-keys.md): A removed issuer was given the keys that replaced the stolen ones
 - [removed-region-stops-log](removed-region-stops-log.md): After a region was removed, the next restart stopped the log
 - [renamed-shard-accepts-twice](renamed-shard-accepts-twice.md): A shard under three new names accepted tokens twice
+- [repeat-charged-after-issuer-is-lost](repeat-charged-after-issuer-is-lost.md): A repeated request was charged again once its issuer had gone
 - [repeated-claim-voids-shard](repeated-claim-voids-shard.md): A restart voided a shard whose last vote was a repeated claim
 - [repeated-flag-is-dropped](repeated-flag-is-dropped.md): A second `--except` dropped the first
 - [repeated-message-hides-lost-one](repeated-message-hides-lost-one.md): With vLLM, a repeated message could hide a lost one
+- [repeated-message-waits-for-lost-replica](repeated-message-waits-for-lost-replica.md): A repeated message waited for a lost replica, while its node had the answer
 - [repeated-revoke-fails-in-pools](repeated-revoke-fails-in-pools.md): A repeated `revoke --then` failed
 - [repeated-rollback-leaves-bad-way-back](repeated-rollback-leaves-bad-way-back.md): A rollout took the bad release for its way back
 - [replaced-heir-accepts-twice](replaced-heir-accepts-twice.md): A replaced heir that still ran let a token be accepted twice
@@ -406,15 +434,18 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [restart-clears-a-doubted-view](restart-clears-a-doubted-view.md): A restart made a phone with a slow clock trust a view that it had doubted
 - [restart-forgets-former-witness](restart-forgets-former-witness.md): A restart in the middle of replacing a witness stalled the log
 - [restart-outlasts-30-seconds](restart-outlasts-30-seconds.md): A turn that waited for its seat's restart outlasted the call's 30 s
+- [restart-renews-deputies-limit](restart-renews-deputies-limit.md): An issuer's restart renewed the deputies' day
 - [restart-while-one-is-dead](restart-while-one-is-dead.md): With one ledger replica dead, a restart of a second stopped the shard
 - [restore-after-trial-loses-way-back](restore-after-trial-loses-way-back.md): A restore took the way back from a rollout that followed a trial
 - [restore-beside-cut-off-replicas](restore-beside-cut-off-replicas.md): A restore beside two replicas that were cut off was refused for good
 - [restore-counts-long-absent-seats](restore-counts-long-absent-seats.md): After a restore, seats that had long been out chose the fleet's release
 - [restore-forgets-force](restore-forgets-force.md): A forced rollout halted after a restore
 - [restore-forgets-seats-pool](restore-forgets-seats-pool.md): Seats that were dropped before a restore could never return
+- [restore-freezes-rollback](restore-freezes-rollback.md): A restore froze a rollout in any pool but the last
 - [restore-in-outage-drops-configuration](restore-in-outage-drops-configuration.md): A restore during an outage forgot the fleet's release
 - [restore-of-changed-files-refills-budget](restore-of-changed-files-refills-budget.md): A restore of only the changed files refilled the redraws
 - [restore-refills-budget](restore-refills-budget.md): A restored backup refilled the redraws
+- [restore-undoes-excepted-seats](restore-undoes-excepted-seats.md): A restore undid the first half of a rollback in halves
 - [restore-unretires-seats](restore-unretires-seats.md): A restore forgot which seats were retired
 - [restored-replicas-not-followed](restored-replicas-not-followed.md): No running server followed a log that was restored under new names
 - [restored-wallet-fails-across-restarts](restored-wallet-fails-across-restarts.md): A restored wallet fails questions across restarts
@@ -449,6 +480,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [rollout-leaves-seat-and-writes-on](rollout-leaves-seat-and-writes-on.md): A finished rollout left a seat behind, and a halted one wrote at every step
 - [rollout-options-ignored](rollout-options-ignored.md): A second order for the same release lost its options
 - [rollout-waits-for-held-out-download](rollout-waits-for-held-out-download.md): A rollout waited for the download of a seat that was held out
+- [room-request-names-its-pool](room-request-names-its-pool.md): A request for room told the gateway its question's pool
 - [root-age-under-recosign](root-age-under-recosign.md): A trust root let checkpoints expire before they were cosigned again
 - [root-floor-over-live-seats](root-floor-over-live-seats.md): A trust root was logged with a floor over the live seats
 - [root-key-checked-on-leader-only](root-key-checked-on-leader-only.md): A trust root fitted the leader, and not the next one
@@ -473,6 +505,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [second-order-widens-trial](second-order-widens-trial.md): Each further order gave three more seats an unproven release
 - [second-stop-forfeits-the-heir](second-stop-forfeits-the-heir.md): A second planned stop forfeits the heir
 - [server-home-outlives-platform](server-home-outlives-platform.md): A model server's files outlived its killed platform
+- [server-read-calls-alter-answers](server-read-calls-alter-answers.md): llama.cpp alters answers whose calls only it can read
 - [servers-choose-prepared-draw](servers-choose-prepared-draw.md): Servers could choose which prepared draw was used
 - [shard-voided-once-more](shard-voided-once-more.md): A shard that loses every disk twice in one epoch can be voided once more
 - [shardless-gateway-returns-without-the-log](shardless-gateway-returns-without-the-log.md): Without the log, relays return to a gateway that lacks a shard
@@ -484,6 +517,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [short-cut-loses-tokens-and-quota](short-cut-loses-tokens-and-quota.md): A cut of 2.6 s lost tokens and whole quotas
 - [short-drain-costs-redraws](short-drain-costs-redraws.md): A short `drain` made planned work cost redraws
 - [short-pause-of-node-breaks-answers](short-pause-of-node-breaks-answers.md): A node that paused for 5.5 s lost its readers
+- [sibling-in-another-case-ends-node](sibling-in-another-case-ends-node.md): A new file whose name differed only in case ended the node
 - [sick-servers-say-ready](sick-servers-say-ready.md): Servers whose copy of the log had frozen said that they were ready
 - [sideways-photo](sideways-photo.md): The model saw a portrait photo sideways
 - [silent-address-stops-log](silent-address-stops-log.md): A silent IPv6 route to the witnesses stopped the log
@@ -507,6 +541,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [slow-witness-disks-stop-log](slow-witness-disks-stop-log.md): Three slow disks kept every restarted witness out
 - [slow-witnesses-pass-the-lead-round](slow-witnesses-pass-the-lead-round.md): Slow witnesses made the leaders hand over to each other without end
 - [slow-witnesses-stop-at-once](slow-witnesses-stop-at-once.md): When most witnesses' clocks stepped back, every question failed
+- [slowing-answers-take-seat-out](slowing-answers-take-seat-out.md): Answers that filled every slot and then slowed down took a sound seat out
 - [small-numbers-rounded](small-numbers-rounded.md): Gemma 4's templates showed small numbers rounded
 - [sound-prefill-rejected](sound-prefill-rejected.md): A sound start of JSON was rejected for its order or spacing
 - [sound-region-never-tried](sound-region-never-tried.md): A phone never tried a sound region
@@ -528,6 +563,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [stolen-log-key-strands-witnesses](stolen-log-key-strands-witnesses.md): A thief of the log's key can leave honest witnesses on a dead branch
 - [stolen-order-lost-to-the-schedule](stolen-order-lost-to-the-schedule.md): `key rotate --stolen` did nothing if the key rotated while it waited
 - [stop-button-bans-words-for-a-day](stop-button-bans-words-for-a-day.md): Words whose answer was stopped 15 times were refused for a day
+- [stop-costs-recurrent-model-its-cache](stop-costs-recurrent-model-its-cache.md): A stop string cost a hybrid model its cache
 - [stop-shifts-logprobs](stop-shifts-logprobs.md): Log probabilities were dropped or merged
 - [stopped-answer-ends-chat](stopped-answer-ends-chat.md): After Stop, every later turn was rejected
 - [stopped-proxy-cuts-slow-reader-cleanly](stopped-proxy-cuts-slow-reader-cleanly.md): A stopped proxy cuts a slow reader's answer with no error
@@ -538,6 +574,8 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [stored-release-at-boot](stored-release-at-boot.md): A platform booted the release that had brought it down
 - [strangers-grow-a-relay](strangers-grow-a-relay.md): A stranger's TLS key updates grew a relay without bound
 - [strangers-push-out-early-cancel](strangers-push-out-early-cancel.md): Strangers' cancels pushed out a true one
+- [stray-byte-costs-a-redraw](stray-byte-costs-a-redraw.md): A byte that is not UTF-8 cost a redraw
+- [stray-offline](stray-offline.md): `offline` was said while a server answered
 - [stream-cut-at-30-minutes](stream-cut-at-30-minutes.md): A stream with no deadline was cut at 30 minutes
 - [stream-helper-passes-cut-answer](stream-helper-passes-cut-answer.md): A busy loop over the SDK's `.stream()` ended quietly on a cut answer
 - [streamed-ending-is-lost](streamed-ending-is-lost.md): An answer lost its last letters
@@ -595,6 +633,8 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [unsteady-fuzz-and-slow-shard](unsteady-fuzz-and-slow-shard.md): Fuzz tests timed out, and a test of a slow shard lost spends
 - [unstreamed-chat-keeps-slot](unstreamed-chat-keeps-slot.md): A chat with tools and `logprobs` keeps its slot while another answer streams
 - [up-marks-production-root](up-marks-production-root.md): A failed `up` marked a production trust root as development
+- [up-spends-the-developers-quota](up-spends-the-developers-quota.md): `up` spent the quota of the account in `device.json`
+- [upgrade-cannot-part-regions](upgrade-cannot-part-regions.md): Regions that shared hosts could not be parted without voiding a shard
 - [upgraded-rollback-repeated](upgraded-rollback-repeated.md): A rollback that was repeated after an upgrade went to the bad release
 - [upgraded-witness-behind-proxy-stops-log](upgraded-witness-behind-proxy-stops-log.md): Upgraded witnesses behind proxies stopped the log
 - [upright-photo-busy](upright-photo-busy.md): A photo that needed no more memory was refused for it
@@ -616,6 +656,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [withdrawn-key-looks-like-an-outage](withdrawn-key-looks-like-an-outage.md): A JWT under a withdrawn key looks like an outage
 - [witness-clocks-leap](witness-clocks-leap.md): A leap of the witnesses' clocks outlasted its cure
 - [witness-clocks-stop-the-log](witness-clocks-stop-the-log.md): Witnesses' clocks that kept to the manual stopped the log
+- [witness-retires-authority-in-use](witness-retires-authority-in-use.md): A witness could retire a TLS authority that it still used
 - [witness-swap-stalls-log](witness-swap-stalls-log.md): Replacing a witness stops the log while two others are down
 - [witnesses-followed-only-at-restart](witnesses-followed-only-at-restart.md): A change of witnesses needed restarts
 - [woken-node-shows-expired-quote](woken-node-shows-expired-quote.md): A node that woke after an hour showed an expired quote
