@@ -46,3 +46,8 @@ We narrowed them four times, and later looked at each again.
 | No chat goes on after two pools swap models | Chats go on, unless their model's first choice has changed. The phone then takes them for new ones, since ties belong to a first choice |
 | A chat needs a spare redraw for every pool that gives views and cannot answer | Only for those that the call did pay to enter. A probe reaches only a relay, so with two bad regions of three, one redraw may not be enough |
 | A second move may draw the dead seat that the first left | The same. That seat is listed and dead, so the first rule owes nothing |
+
+## The last run
+
+**All 100,000 stories from seed 8,000,000 passed,** with every fix above and that for [live relays](bugs/live-relays-lure-phones-back.md). Each of the three runs before it found something new, and [one of those stories](bugs/rare-strandings.md) still fails.
+So more faults of about one story in 100,000 are likely.

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 func TestAVictimThatAllowsOneRegionFailsRatherThanLeave(t *testing.T) {
@@ -111,7 +112,7 @@ func TestAVictimThatIsPushedIntoAnotherRegionKeepsNearItsShare(t *testing.T) {
 func TestAVictimThatIsPushedBackAndForthPaysForEachMove(t *testing.T) {
 	const questions = 8
 	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		f.Intercept = regionFailures["only views work"]
+		f.Gateway = func(fabrictest.Request) error { return problem.Unavailable }
 		fill := fillerOf(p)
 		for n := range 2 * questions {
 			fill()
