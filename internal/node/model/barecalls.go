@@ -20,10 +20,10 @@ func (f *callForm) amongWords() *callForm {
 	return &bare
 }
 
-// endsLikeCall reports whether words, less their white space, end in JSON that has a name, and either arguments or more after a tool's name.
-func (f *callForm) endsLikeCall(words string, tools []chat.Name) bool {
+// holdsCall reports whether words, less their white space, hold JSON that has a name, and either arguments or more after a tool's name.
+func (f *callForm) holdsCall(words string, tools []chat.Name) bool {
 	name := withoutSpace(f.afterMark())
-	return strings.HasSuffix(words, withoutSpace(f.close)) && strings.Contains(words, name) &&
+	return strings.Contains(words, name) &&
 		(strings.Contains(words, strings.TrimLeft(withoutSpace(f.named), `",`)) ||
 			slices.ContainsFunc(tools, func(tool chat.Name) bool { return strings.Contains(words, name+string(tool)+`",`) }))
 }

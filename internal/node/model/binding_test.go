@@ -270,7 +270,7 @@ func TestTheNodeReadsCallsInEachTemplatesForm(t *testing.T) {
 func TestBareCallsAreToldFromWordsWithBraces(t *testing.T) {
 	const arguments = `{"dose":5e-05,"unit":"mg\/ml"}`
 	const call = `{"name": "f", "parameters": ` + arguments + `}`
-	words := []string{"Use f{a} now.", `{"dose": 5}`, `{"name": "f"}`, "I would send " + call + " if you agree.", "The sign is {"}
+	words := []string{"Use f{a} now.", `{"dose": 5}`, `{"name": "f"}`, `I would send {"name": "f"} with {...} if you agree.`, "The sign is {"}
 	s := speakerOf(t, templateWith(bareCall, ""), append(words, call, "Sure. "+call))
 	for _, text := range s.texts {
 		want, wantArguments := text, ""
@@ -287,7 +287,10 @@ func TestACallInAnotherFormDoesNotPassForWords(t *testing.T) {
 	for template, texts := range map[string][]string{
 		jsonCall:  {`Done. <tool_call>{"arguments": {"mg": 5}, "name": "f"}</tool_call>`, `<tool_call>{{"name": "f", "arguments": {}}}`, "<tool_call>f(mg=5)</tool_call>"},
 		keyedCall: {"<tool_call>g</tool_call>", "<tool_call>g<arg_key>mg</arg_key><arg_value>5</arg_value>"},
-		bareCall:  {`{"name": "g", "parameters": {}}`, `{"type": "function", "name": "f", "arguments": {}}`},
+		bareCall: {
+			`Both: {"name": "f", "parameters": {}}; {"name": "f", "parameters": {}}`, `Ok {"name": "f", "parameters": {"mg": 5`,
+			`{"name": "g", "parameters": {}}`, `{"type": "function", "name": "f", "arguments": {}}`,
+		},
 	} {
 		s := speakerOf(t, templateWith(template, ""), texts)
 		for _, text := range texts {

@@ -181,7 +181,7 @@ var (
 // They may if arguments follow a mark, or if a mark and a call's end have a word between them.
 func (f *callForm) hidesCall(words string, tools []chat.Name) bool {
 	if f.mark == "" || f.bare {
-		return f.bare && f.endsLikeCall(withoutSpace(words), tools)
+		return f.bare && f.holdsCall(withoutSpace(words), tools)
 	}
 	ends := bracketed.FindAllString(f.close, -1)
 	return slices.ContainsFunc(strings.Split(words, f.mark)[1:], func(rest string) bool {

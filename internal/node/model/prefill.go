@@ -30,6 +30,20 @@ func wordsOf(m chat.Message) string {
 	return strings.Join(texts, "")
 }
 
+// hasContent reports whether llama.cpp takes a message's answer to have begun, if only with white space or an empty part.
+func hasContent(m chat.Message) bool {
+	return m.Content != nil && (m.Content.Text != "" || len(m.Content.Parts) > 0)
+}
+
+// dropEmptyPrefill drops an app's placeholder for the answer. llama.cpp would not begin the model's turn after it.
+func dropEmptyPrefill(r *chat.Request, _ *terms) error {
+	end := len(r.Messages) - 1
+	if last := r.Messages[end]; end > 0 && last.Role == chat.Assistant && !hasContent(last) && last.ReasoningContent == "" && len(last.ToolCalls) == 0 {
+		r.Messages = r.Messages[:end]
+	}
+	return nil
+}
+
 // notePrefill finds the JSON or the call that a chat's last message has begun. After any other words, the model writes a whole one.
 func notePrefill(r *chat.Request, t *terms) error {
 	last := r.Messages[len(r.Messages)-1]

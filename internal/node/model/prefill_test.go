@@ -38,6 +38,21 @@ func TestAnAnswerGoesOnFromItsGivenStart(t *testing.T) {
 	}
 }
 
+func TestABlankLastMessageMixesNoReasoningWithTheAnswer(t *testing.T) {
+	const answer, reasoned = "Take 5 mg.", "Hm.\n</think>\n\nTake 5 mg."
+	s := speakerOf(t, templateWith(jsonCall, `{{ '<think>\n' }}`), []string{answer, reasoned})
+	for fields, text := range map[string]string{
+		`"content":""`:                                                  reasoned,
+		`"reasoning_content":"a","content":""`:                          reasoned,
+		`"reasoning_content":"a","content":"\n"`:                        answer,
+		`"reasoning_content":"a","content":[{"type":"text","text":""}]`: answer,
+	} {
+		if got, err := s.meansAfter(t, hello+`,{"role":"assistant",`+fields+`}`, `"n":1`, text); err != nil || got.Text() != answer {
+			t.Errorf("after %s: got %q, %v", fields, got.Text(), err)
+		}
+	}
+}
+
 func TestARequiredBareCallFollowsGivenWords(t *testing.T) {
 	const start, rest = `{"name": "f", "parameters": {"a":`, "5}}"
 	s := speakerOf(t, templateWith(bareCall, ""), []string{start + rest, rest})

@@ -62,7 +62,7 @@ func leadingMark(text string) string {
 // promptEnd returns a request's prompt, or as much of its end as tells whether reasoning may follow.
 func (m *thoughtMarks) promptEnd(ctx context.Context, s *server, r *chat.Request) (string, error) {
 	switch last := r.Messages[len(r.Messages)-1]; {
-	case last.Role == chat.Assistant && says(last):
+	case last.Role == chat.Assistant && hasContent(last):
 		return m.after, nil
 	case last.Role == chat.Assistant && last.ReasoningContent != "": // the model goes on with that reasoning
 		return m.opener, nil
