@@ -26,7 +26,17 @@ The same machine then ran `4e9a8c19` and `dd575e06` in turn, three times each. N
 | `mobile:4000:200:30`: failed questions of 114,742 | 2, 8, 21 | 0, 6,349, 78 |
 | Time stolen by the host in those runs | 0.3%, 2.5%, 3.3% | 0.2%, 12.5%, 3.4% |
 
-The total is unchanged within the noise. The second load keeps the machine nearly 80% busy. We did not keep its failures' codes, so we do not know how many were broken answers, or whether the stolen time alone explains the 6,349.
+The total is unchanged within the noise. The second load keeps the machine nearly 80% busy. We had not kept its failures' codes, so it ran again, three times each in turn.
+
+| | `dd575e06` | `4ee5a38a` |
+|---|---|---|
+| Failed questions | 17,452, 20,489, 37,724 | 67, 10, 13 |
+| Of those, cut in mid-answer | 32, 1, 89 | 26, 3, 5 |
+| Time stolen by the host | 6.8%, 10.3%, 23.0% | 3.0%, 1.1%, 1.6% |
+| How late the light phones asked, at p99 in s | 7.6, 1.6, 10.0 | 1.2, 4.7, 2.3 |
+
+The failures follow the stolen time in both versions, so these runs show neither to be better. Every cut answer had met its call's own deadline. None was lost by a node, a gateway or a relay.
+First outputs waited 9 to 15 s at p99. We have not traced how much of that is the fabric's queue, and how much the late phones'.
 
 `zone-loss.json` at `one_machine` ran three times on `dd575e06` and on `63075cc0`, in turn. No question failed in any run. These are its two rows on the wait for a first output, at p99 in ms.
 
