@@ -6,6 +6,7 @@
 
 **Cause.** Two new refusals left no step between them.
 
-**Fix.** A ledger or log replica that stays where it was provisioned before is not counted, and provisioning says that it must still move. Neither reads a question. Every other machine must leave at once, and no new replica can be put on a shared host.
+**Fix.** Ledger or log replicas of two regions that stay on the host where they were provisioned before are not counted, and provisioning says that they must still move. Neither kind reads a question. Every other machine must leave at once, and no new replica can be put on a shared host.
+Our first fix excused every replica that stayed. An independent test, by a model, then put a platform on the host of another region's lone replica.
 
 **Test.** `provision.TestReplicasLeaveAHostOfAnotherRegionOneAtATime`.

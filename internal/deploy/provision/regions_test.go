@@ -75,6 +75,15 @@ func TestReplicasLeaveAHostOfAnotherRegionOneAtATime(t *testing.T) {
 	if must(t, top.Replace(top.In("eu").With(mtls.Ledger)[0].Name, "us.internal")); !mixed() {
 		t.Error("a replica can move to a host of another region")
 	}
+	for i := range top.Machines {
+		m := &top.Machines[i]
+		if m.Name != ledger[1].Name && (m.Region != "eu" || m.Role != mtls.Platform) {
+			m.Host = m.Region + ".internal"
+		}
+	}
+	if !mixed() {
+		t.Error("a platform can share a host with a lone replica of another region")
+	}
 }
 
 func TestATopologyThatPutsAnotherRegionFirstIsRefused(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // CheckProduction reports what would let the operator alone break a promise to users.
-// The replicas that are named as staying may share a host with another region, since they can leave it only one at a time.
+// Replicas of two regions that are named as staying may share a host, since they can leave it only one at a time.
 func (t *Topology) CheckProduction(staying ...string) error {
 	var problems []error
 	if t.Accounts == nil {
@@ -45,11 +45,16 @@ func (t *Topology) CheckProduction(staying ...string) error {
 // mixedHosts reports each of the operator's hosts that serves two regions. One name may stand for relays in
 // several places, and a relay reads no question.
 func (t *Topology) mixedHosts(staying []string) (problems []error) {
+	entangled := func(m Machine) bool {
+		return slices.Contains(staying, m.Name) && slices.ContainsFunc(t.Machines, func(other Machine) bool {
+			return other.Region != m.Region && other.Region != "" && slices.Contains(staying, other.Name) && other.hostKey() == m.hostKey()
+		})
+	}
 	first, reported := map[string]Machine{}, map[string]bool{}
 	for _, m := range t.Machines {
 		host := m.hostKey()
 		switch other, met := first[host]; {
-		case m.Region == "" || m.Role == mtls.Relay || reported[host] || slices.Contains(staying, m.Name):
+		case m.Region == "" || m.Role == mtls.Relay || reported[host] || entangled(m):
 		case !met:
 			first[host] = m
 		case other.Region != m.Region:

@@ -248,13 +248,14 @@ func (g *Gate) Connection(waited func() time.Duration, begun func() (netip.Addr,
 	if age < 0 {
 		return false, false
 	}
-	if begun != nil {
+	stale := g.fresh.engaged.Load() && age > hold+staleAfter
+	if begun != nil && (stale || g.Swamped()) { // Otherwise every hello passes.
 		if source, stated := begun(); stated {
 			paid, _, ok = g.Handshake(source, refusal.Begun, max(age-hold, 0))
 			return paid, ok
 		}
 	}
-	paid, _, ok = g.connect(refusal.Unstated, g.fresh.engaged.Load() && age > hold+staleAfter)
+	paid, _, ok = g.connect(refusal.Unstated, stale)
 	return paid, ok
 }
 

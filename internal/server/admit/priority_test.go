@@ -135,6 +135,19 @@ func TestAFloodKeepsOutNoResumeOverTCP(t *testing.T) {
 	})
 }
 
+func TestAResumeOverTCPPassesWheneverAPlainHelloWould(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		r.run(standing, 0, 2*time.Second)
+		for i := range 1000 {
+			_, plain := r.Connection(after(0), nil)
+			if _, ok := r.Connection(after(0), func() (netip.Addr, bool) { return carrier, true }); !ok || !plain {
+				t.Fatalf("resume %d passed: %t, and a plain hello: %t", i, ok, plain)
+			}
+		}
+	})
+}
+
 // Browsers and earlier apps state no priority over TCP, so their resumes are refused as often as new questions.
 func TestKnownIssueAFloodKeepsOutResumesThatStateNoPriority(t *testing.T) {
 	refused := 0
