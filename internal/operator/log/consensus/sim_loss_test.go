@@ -140,16 +140,18 @@ func cosignedOn(d Disk) (tree checkpoint.Tree) {
 	return tree
 }
 
-// neverLacks checks that no disk would be given up for what it lacks, while only one is damaged at a time.
-func neverLacks(d Disk, tree checkpoint.Tree) bool {
+// lacks implements Config.Lacks, and checks that no disk is given up for that while only one is damaged at a time.
+// An era that a restore has left behind may have lost most of its disks.
+func (w *world) lacks(d Disk, tree checkpoint.Tree) bool {
 	at, state := d.Snapshot.GetMetadata().GetIndex(), number(d.Snapshot.GetData())
 	for _, e := range d.Entries {
 		if at < tree.Size {
 			at, state = e.GetIndex(), stateAfter(state, e)
 		}
 	}
-	if at < tree.Size || at == tree.Size && state != number(tree.Root[:]) {
+	lacks := at < tree.Size || at == tree.Size && state != number(tree.Root[:])
+	if lacks && SameBeginning(d.Term, w.era.firstTerm()) {
 		panic("a log outranks one whose cosigned entries it lacks")
 	}
-	return false
+	return lacks
 }

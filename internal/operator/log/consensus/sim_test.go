@@ -284,7 +284,7 @@ func (w *world) restartLater(m *machine) {
 		}
 		core, err := New(Config{
 			ID: m.id, Replicas: w.replicas, Generation: m.generation, Run: run, Rand: w.rand, Logger: quiet{},
-			Witnessed: neverWitnessed, Cosigned: cosignedOn, Lacks: neverLacks,
+			Witnessed: neverWitnessed, Cosigned: cosignedOn, Lacks: w.lacks,
 		}, m.disk)
 		must(err)
 		m.core = core
