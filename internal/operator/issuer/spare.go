@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/base/durable/summed"
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -96,15 +98,7 @@ func (q *quota) keepSpares(ctx context.Context, dataDir string, log *slog.Logger
 	dir, pruned := filepath.Join(dataDir, sparesDir), uint32(0)
 	for sleep.For(ctx, sweepEvery) == nil {
 		files, latest := q.sweep()
-		var failure error
-		for path, content := range files {
-			if ctx.Err() != nil {
-				return // the bequest has the rest
-			}
-			if err := storeSpares(filepath.Join(dir, path), content); err != nil {
-				failure = err
-			}
-		}
+		failure := storeAll(ctx, files, func(path string, content []byte) error { return storeSpares(filepath.Join(dir, path), content) })
 		if latest > pruned {
 			pruned, failure = latest, errors.Join(failure, pruneSpares(dir, latest))
 		}
@@ -112,6 +106,19 @@ func (q *quota) keepSpares(ctx context.Context, dataDir string, log *slog.Logger
 			log.Warn("cannot store some accounts' spare slots, which a crash would lose", "error", failure)
 		}
 	}
+}
+
+// storeAll stores many files at once, so that they share the disk's syncs: one fault of the ledger fails hundreds of requests.
+// If ctx ends first, the bequest has the rest.
+func storeAll(ctx context.Context, files map[string][]byte, store func(path string, content []byte) error) error {
+	var storing errgroup.Group
+	storing.SetLimit(64)
+	for path, content := range files {
+		if ctx.Err() == nil {
+			storing.Go(func() error { return store(path, content) })
+		}
+	}
+	return storing.Wait()
 }
 
 func storeSpares(path string, content []byte) error {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -82,6 +83,24 @@ func TestACrashDoesNotCostTheBatchOfARequestThatFailed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheSpareSlotsOfManyAccountsReachASlowDiskWithinASweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, began := map[string][]byte{}, time.Now()
+		for i := range 400 {
+			files[strconv.Itoa(i)] = nil
+		}
+		var stored atomic.Int64
+		must(0, storeAll(t.Context(), files, func(string, []byte) error {
+			time.Sleep(30 * time.Millisecond)
+			stored.Add(1)
+			return nil
+		}))
+		if took := time.Since(began); stored.Load() != 400 || took > sweepEvery {
+			t.Errorf("%d were stored in %v", stored.Load(), took)
+		}
+	})
 }
 
 func TestCopiesOfSpareSlotsGiveNothingTwice(t *testing.T) {
