@@ -73,10 +73,10 @@ func (g *forger) changeCheckpoint(change func(*checkpoint.Cosigned)) lies {
 }
 
 // changeBundle signs each seat's changed quote with its real root key, or with another.
-func (g *forger) changeBundle(change func(*attest.Bundle, *attester.RootSigner)) lies {
+func (g *forger) changeBundle(change func(*attest.Bundle, *attest.RootSigner)) lies {
 	return lies{bundle: func(seat attest.Seat) []byte {
 		b := must(attest.ParseBundle(g.bundles[seat]))
-		key := attester.NewRootSigner(must(config.Secret(g.SealedKey(fmt.Sprint("platform-", seat+1), uint32(seat)))))
+		key := attest.NewRootSigner(must(config.Secret(g.SealedKey(fmt.Sprint("platform-", seat+1), uint32(seat)))))
 		change(b, &key)
 		return key.Bundle(b.Certificate, b.Quote)
 	}}
@@ -138,19 +138,19 @@ func TestPhonesRefuseForgeries(t *testing.T) {
 		"a longer fork":            {reason: longerFork, warm: true, lies: g.fork(3)},
 		"a rolled-back checkpoint": {reason: view.Behind, warm: true, lies: lies{view: func(*http.Request) []byte { return early }}},
 
-		"a quote signed again": {lies: g.changeBundle(func(*attest.Bundle, *attester.RootSigner) {})},
-		"uncertified hardware": {reason: view.Uncertified, lies: g.changeBundle(func(b *attest.Bundle, key *attester.RootSigner) {
-			*key = attester.NewRootSigner(viewtest.Seed())
+		"a quote signed again": {lies: g.changeBundle(func(*attest.Bundle, *attest.RootSigner) {})},
+		"uncertified hardware": {reason: view.Uncertified, lies: g.changeBundle(func(b *attest.Bundle, key *attest.RootSigner) {
+			*key = attest.NewRootSigner(viewtest.Seed())
 			b.Certificate = attester.NewAuthoritySigner(viewtest.Seed()).Certify(b.Certificate.Fleet, b.Quote.Seat, key.Key())
 		})},
-		"an uncertified key under a real certificate": {reason: view.BadQuote, lies: g.changeBundle(func(_ *attest.Bundle, key *attester.RootSigner) {
-			*key = attester.NewRootSigner(viewtest.Seed())
+		"an uncertified key under a real certificate": {reason: view.BadQuote, lies: g.changeBundle(func(_ *attest.Bundle, key *attest.RootSigner) {
+			*key = attest.NewRootSigner(viewtest.Seed())
 		})},
 		"another seat's quote": {reason: view.WrongSeat, lies: lies{bundle: func(seat attest.Seat) []byte { return g.bundles[1-seat] }}},
-		"an expired quote": {reason: view.QuoteExpired, lies: g.changeBundle(func(b *attest.Bundle, _ *attester.RootSigner) {
+		"an expired quote": {reason: view.QuoteExpired, lies: g.changeBundle(func(b *attest.Bundle, _ *attest.RootSigner) {
 			b.Quote.Expiry = time.Now().Add(-5 * time.Minute)
 		})},
-		"a quote that claims to last for years": {reason: view.QuoteExpired, lies: g.changeBundle(func(b *attest.Bundle, _ *attester.RootSigner) {
+		"a quote that claims to last for years": {reason: view.QuoteExpired, lies: g.changeBundle(func(b *attest.Bundle, _ *attest.RootSigner) {
 			g.cosign(&b.Quote.Checkpoint, 5, 2*attest.MaxCheckpointAge)
 			b.Quote.Expiry = time.Now().AddDate(5, 0, 0)
 		})},

@@ -17,7 +17,6 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/keys"
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -25,6 +24,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // A spy is a relay in front of a real one, which also holds the gateways' key.
@@ -115,7 +116,7 @@ func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if lies.view != nil {
 		r.Header.Del(joint.Field) // or the real relay would send its honest view beside the reply
 	}
-	if mode, isOHTTP := hop.ModeOf(r.Header.Get("Content-Type")); isOHTTP {
+	if mode, isOHTTP := outer.ModeOf(r.Header.Get("Content-Type")); isOHTTP {
 		body, err := io.ReadAll(r.Body)
 		if err != nil {
 			return // the phone was killed
@@ -126,7 +127,7 @@ func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case head.Path == exchange.PartPath, head.Path == exchange.MessagePath && head.Header.Get("authorization") == "":
 			// Neither a part nor a bare resume lets a node open anything.
 		case head.Path != exchange.BundlePath: // counts what does not open, too
-			tok, _ := replies.ParseAuthorization(head.Header.Get("authorization"))
+			tok, _ := token.ParseAuthorization(head.Header.Get("authorization"))
 			s.note(tok.Digest(), r.Context().Value(runKey{}).(int64))
 		case lies.bundle != nil:
 			w.Header().Set("Content-Type", mode.ResponseType())

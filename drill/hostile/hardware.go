@@ -21,7 +21,7 @@ import (
 )
 
 // sign makes a bundle. In a fleet with hardware it has a sound report from the machine of a seat, so that the report is never why a phone refuses it.
-func (a *Adversary) sign(key attester.RootSigner, machine attest.Seat, cert attest.Certificate, quote attest.Quote) []byte {
+func (a *Adversary) sign(key attest.RootSigner, machine attest.Seat, cert attest.Certificate, quote attest.Quote) []byte {
 	if !a.Root.Hardware {
 		return key.Bundle(cert, quote)
 	}
@@ -109,7 +109,7 @@ func (k *attack) forgeOnHardware(ctx context.Context, gatewayEpoch uint32, seat 
 		return nil, err
 	}
 	k.forged.Store(key.ID(), "a bundle whose fault is "+string(fault.reason))
-	rootKey, cert, quote := attester.NewRootSigner(seed), genuine.Certificate, genuine.Quote
+	rootKey, cert, quote := attest.NewRootSigner(seed), genuine.Certificate, genuine.Quote
 	quote.HPKEKey = key.Public()
 	switch fault.reason {
 	case view.NoReport:

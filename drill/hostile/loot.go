@@ -19,7 +19,6 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/ohttp"
@@ -36,7 +35,7 @@ type loot struct {
 	// gatewayAdmins are where the gateways show their metrics, and admin reads those.
 	gatewayAdmins []string
 	admin         *http.Client
-	seats         map[attest.Seat]attester.RootSigner
+	seats         map[attest.Seat]attest.RootSigner
 	// rootKeyFiles are every seat's. Only a stage reads them, to quote as the seat's hardware would.
 	rootKeyFiles map[attest.Seat]config.Path
 
@@ -57,7 +56,7 @@ func steal(folder provision.Folder, root *trustroot.Root, compromised []int) (*l
 		err = errors.Join(err, readErr)
 		return seed
 	}
-	l := &loot{gateways: t.Endpoints(mtls.Gateway), seats: map[attest.Seat]attester.RootSigner{}, rootKeyFiles: map[attest.Seat]config.Path{}}
+	l := &loot{gateways: t.Endpoints(mtls.Gateway), seats: map[attest.Seat]attest.RootSigner{}, rootKeyFiles: map[attest.Seat]config.Path{}}
 	l.admin = &http.Client{Transport: &http.Transport{}}
 	for _, m := range t.With(mtls.Gateway) {
 		l.gatewayAdmins = append(l.gatewayAdmins, m.AdminAddr())
@@ -67,7 +66,7 @@ func steal(folder provision.Folder, root *trustroot.Root, compromised []int) (*l
 		for _, seat := range m.Seats {
 			l.rootKeyFiles[attest.Seat(seat)] = folder.SealedKey(m.Name, seat)
 			if slices.Contains(compromised, int(seat)) {
-				l.seats[attest.Seat(seat)] = attester.NewRootSigner(secret(folder.SealedKey(m.Name, seat)))
+				l.seats[attest.Seat(seat)] = attest.NewRootSigner(secret(folder.SealedKey(m.Name, seat)))
 			}
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/drill/record"
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -20,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -153,7 +153,7 @@ func (m *middle) gateway(req *http.Request, t tactic, withView bool) (*http.Resp
 		return nil, err
 	}
 	o := &opened{middle: m, req: req, withView: withView}
-	o.mode, _ = hop.ModeOf(req.Header.Get("Content-Type"))
+	o.mode, _ = outer.ModeOf(req.Header.Get("Content-Type"))
 	o.outer = ohttp.NewRequestOpener(func(id uint8) *ohttp.PrivateKey { o.keyID = id; return m.gatewayKey(id) }, o.mode)
 	if o.message, err = o.outer.Append(nil, body, true); err != nil {
 		m.breach(record.Marked, "device %d sealed to a gateway key that is not in the log", m.device)
@@ -198,7 +198,7 @@ func (o *opened) inspectMessage(head bhttp.Request, content []byte) error {
 // inspect reads an envelope's header and token, as a gateway can.
 func (o *opened) inspect(head bhttp.Request, content []byte) error {
 	header, headerErr := envelope.ParseHeader(content)
-	paid, tokenErr := replies.ParseAuthorization(head.Header.Get("authorization"))
+	paid, tokenErr := token.ParseAuthorization(head.Header.Get("authorization"))
 	if err := errors.Join(headerErr, tokenErr); err != nil {
 		return err
 	}

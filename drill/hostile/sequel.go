@@ -12,7 +12,6 @@ import (
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/drafting"
@@ -158,5 +157,5 @@ func (s *stage) backdoorBundle(o *opened, cosigned checkpoint.Cosigned, bait str
 	s.forged.Store(key.ID(), bait)
 	quote := genuine.Quote
 	quote.Measurement, quote.HPKEKey, quote.Checkpoint = backdoorRelease.Measurement(), key.Public(), cosigned
-	return o.sealed(exchange.BundleReply(s.sign(attester.NewRootSigner(seed), o.seat, genuine.Certificate, quote)))
+	return o.sealed(exchange.BundleReply(s.sign(attest.NewRootSigner(seed), o.seat, genuine.Certificate, quote)))
 }

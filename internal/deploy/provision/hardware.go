@@ -67,7 +67,7 @@ func (j *job) seats() {
 	for _, m := range j.topology.With(mtls.Platform) {
 		for _, number := range m.Seats {
 			if _, done := certified[attest.Seat(number)]; !done {
-				root := attester.NewRootSigner(j.keepSeed(machineFile(m.Name, sealedKeyFile(number))))
+				root := attest.NewRootSigner(j.keepSeed(machineFile(m.Name, sealedKeyFile(number))))
 				certified[attest.Seat(number)] = authority.Certify(j.topology.Fleet, attest.Seat(number), root.Key())
 			}
 			switch cert, chip := certified[attest.Seat(number)], j.topology.ChipOf(m, number); {

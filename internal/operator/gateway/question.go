@@ -9,7 +9,6 @@ import (
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/envelope"
-	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -111,7 +110,7 @@ func startMessage(q *request, content []byte) error {
 // parsePayment decodes the request's token, and the header of the envelope that it pays for.
 func (q *request) parsePayment(sealed []byte, version envelope.Version) (token.Token, envelope.Header, error) {
 	decoder := q.in.decoder
-	tok, err := replies.ParseAuthorization(decoder.Request.Header.Get("authorization"))
+	tok, err := token.ParseAuthorization(decoder.Request.Header.Get("authorization"))
 	if err != nil {
 		return tok, envelope.Header{}, err
 	}

@@ -27,7 +27,7 @@ var (
 )
 
 // bundle signs q, and adds the chip's report if v's trust root demands hardware. It first checks that as a phone would.
-func (c SeatConfig) bundle(key attester.RootSigner, q attest.Quote, v *view.Snapshot, now time.Time) (bundle []byte, report *evidence.Report, err error) {
+func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapshot, now time.Time) (bundle []byte, report *evidence.Report, err error) {
 	if !v.Root().Hardware {
 		return key.Bundle(c.Certificate, q), nil, nil
 	}

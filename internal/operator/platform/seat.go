@@ -17,7 +17,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform/sandbox"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -28,7 +27,7 @@ type seat struct {
 	*Platform
 	number attest.Seat
 	config SeatConfig
-	key    attester.RootSigner
+	key    attest.RootSigner
 	wake   chan struct{} // wanted or next changed
 	// quoted is the view under the last quote.
 	quoted atomic.Pointer[view.Snapshot]
@@ -68,7 +67,7 @@ func (p *Platform) newSeat(cfg SeatConfig) (*seat, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &seat{Platform: p, number: cfg.Certificate.Seat, config: cfg, key: attester.NewRootSigner(seed), wake: make(chan struct{}, 1)}
+	s := &seat{Platform: p, number: cfg.Certificate.Seat, config: cfg, key: attest.NewRootSigner(seed), wake: make(chan struct{}, 1)}
 	if s.key.Key() != cfg.Certificate.RootKey {
 		return nil, fmt.Errorf("%s is not the key in the seat's certificate", cfg.RootKey)
 	}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
-	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -26,8 +25,10 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
+	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/refusal"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 var (
@@ -99,7 +100,7 @@ func (f *fleet) view(size uint64) []byte {
 }
 
 func (f *fleet) relay(req *http.Request, region string) *http.Response {
-	mode, _ := hop.ModeOf(req.Header.Get("Content-Type"))
+	mode, _ := outer.ModeOf(req.Header.Get("Content-Type"))
 	opener := ohttp.NewRequestOpener(func(uint8) *ohttp.PrivateKey { return gatewayKey }, mode)
 	reply := f.gateway(must(opener.Append(nil, must(io.ReadAll(req.Body)), true)), region)
 	contentType, front := mode.ResponseType(), []byte(nil)
@@ -130,7 +131,7 @@ func (f *fleet) gateway(message []byte, region string) []byte {
 	case len(content) == envelope.ResumeSize:
 		return exchange.Refusal(problem.NotHeld, true)
 	}
-	opener := nodeKey.Open(seat, must(replies.ParseAuthorization(head.Header.Get("authorization"))).Digest())
+	opener := nodeKey.Open(seat, must(token.ParseAuthorization(head.Header.Get("authorization"))).Digest())
 	_, question, _ := bhttp.ParseRequest(must(opener.Append(nil, content[envelope.ResumeSize:], true)))
 	answer := (&bhttp.Response{Status: http.StatusOK}).Append(nil, question)
 	sealed := must(must(envelope.NewResponseSealer(envelope.V2, &opener.Preamble().Secret)).Append(nil, answer, true))

@@ -62,10 +62,10 @@ func RequestMode(r *http.Request) (outer.Mode, *problem.Error) {
 		return 0, ErrTooLarge
 	}
 	mediaType := r.Header.Get("Content-Type")
-	mode, ok := ModeOf(mediaType)
+	mode, ok := outer.ModeOf(mediaType)
 	if !ok {
 		mediaType, _, _ = mime.ParseMediaType(mediaType) // what does not parse is refused below
-		if mode, ok = ModeOf(mediaType); !ok {
+		if mode, ok = outer.ModeOf(mediaType); !ok {
 			return 0, errMediaType
 		}
 	}
@@ -161,14 +161,4 @@ func (g *Gate) Wait(b *link.Batch) bool {
 		g.mu.Lock()
 	}
 	return !g.ended
-}
-
-// ModeOf returns the mode that a request's media type names.
-func ModeOf(requestType string) (outer.Mode, bool) {
-	for _, m := range [...]outer.Mode{outer.Plain, outer.Chunked} {
-		if m.RequestType() == requestType {
-			return m, true
-		}
-	}
-	return 0, false
 }

@@ -142,8 +142,8 @@ func (f *Fleet) NewRelease(name string) *logentry.Release {
 }
 
 // SeatKey returns a seat's sealed root key.
-func (f *Fleet) SeatKey(seat attest.Seat) attester.RootSigner {
-	return attester.NewRootSigner(sha256.Sum256(fmt.Append(f.seed[:], seat)))
+func (f *Fleet) SeatKey(seat attest.Seat) attest.RootSigner {
+	return attest.NewRootSigner(sha256.Sum256(fmt.Append(f.seed[:], seat)))
 }
 
 // Certificate returns a seat's certificate.

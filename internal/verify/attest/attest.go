@@ -54,8 +54,7 @@ type (
 	Certifying struct{}
 	// Enrolling is that for which it signs the certificate's chip.
 	Enrolling struct{}
-	// Quoting is that for which a seat's root key signs a quote.
-	Quoting struct{}
+	root      struct{}
 )
 
 // Purpose implements sign.Kind.
@@ -64,12 +63,20 @@ func (Certifying) Purpose() string { return "blindlot certificate v1\n" }
 // Purpose implements sign.Kind.
 func (Enrolling) Purpose() string { return "blindlot certificate v2\n" }
 
-// Purpose implements sign.Kind.
-func (Quoting) Purpose() string { return "blindlot quote v1\n" }
+func (root) Purpose() string { return "blindlot quote v1\n" }
 
 type (
 	// An AuthorityKey verifies the hardware authority's certificates.
 	AuthorityKey = sign.Key[Certifying]
 	// A RootKey verifies one seat's quotes.
-	RootKey = sign.Key[Quoting]
+	RootKey = sign.Key[root]
 )
+
+// A RootSigner is one seat's sealed private key.
+type RootSigner struct{ signer sign.Signer[root] }
+
+// NewRootSigner derives a seat's root key from a secret seed.
+func NewRootSigner(seed [32]byte) RootSigner { return RootSigner{sign.NewSigner[root](seed)} }
+
+// Key returns the public half of s.
+func (s RootSigner) Key() RootKey { return s.signer.Key() }

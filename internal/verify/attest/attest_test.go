@@ -15,7 +15,7 @@ import (
 
 var (
 	authority = attester.NewAuthoritySigner([32]byte{1})
-	root      = attester.NewRootSigner([32]byte{2})
+	root      = attest.NewRootSigner([32]byte{2})
 )
 
 func bundle(fleet string, cosignatures int) []byte {

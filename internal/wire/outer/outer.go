@@ -35,6 +35,16 @@ var mediaTypes = [...]struct{ request, response string }{
 	Chunked: {"message/ohttp-chunked-req", "message/ohttp-chunked-res"},
 }
 
+// ModeOf returns the mode that a request's media type names.
+func ModeOf(requestType string) (Mode, bool) {
+	for m := range mediaTypes {
+		if mediaTypes[m].request == requestType {
+			return Mode(m), true
+		}
+	}
+	return 0, false
+}
+
 // RequestType returns the media type of a request.
 func (m Mode) RequestType() string { return mediaTypes[m].request }
 

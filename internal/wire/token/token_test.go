@@ -12,7 +12,6 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/testkit/vectors"
-	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
@@ -98,7 +97,7 @@ func TestIssuance(t *testing.T) {
 		tokens := must(r.Finalize(answer(r, testKey, c[1])))
 		digests := map[[32]byte]bool{}
 		for _, tok := range tokens {
-			if err := testKey.Public().Verify(must(replies.ParseAuthorization(tok.Authorization()))); err != nil {
+			if err := testKey.Public().Verify(must(token.ParseAuthorization(tok.Authorization()))); err != nil {
 				t.Error(err)
 			}
 			digests[tok.Digest()] = true
@@ -176,7 +175,7 @@ func TestAuthorizationForms(t *testing.T) {
 		"PrivateToken token=" + value[4:]:             false,
 		"PrivateToken":                                false,
 	} {
-		if got, err := replies.ParseAuthorization(header); ok != (err == nil && got == tok) {
+		if got, err := token.ParseAuthorization(header); ok != (err == nil && got == tok) {
 			t.Errorf("%.30s: %v", header, err)
 		}
 	}
@@ -185,7 +184,7 @@ func TestAuthorizationForms(t *testing.T) {
 func FuzzParseAuthorization(f *testing.F) {
 	f.Add(must(testKey.Mint(1))[0].Authorization())
 	f.Fuzz(func(t *testing.T, header string) {
-		if tok, err := replies.ParseAuthorization(header); err == nil && !strings.Contains(header, strings.Split(tok.Authorization(), `"`)[1]) {
+		if tok, err := token.ParseAuthorization(header); err == nil && !strings.Contains(header, strings.Split(tok.Authorization(), `"`)[1]) {
 			t.Fatalf("parsed as %s", tok.Authorization())
 		}
 	})

@@ -1,4 +1,4 @@
-// Package attester issues the hardware authority's certificates, and signs seats' bundles.
+// Package attester issues the hardware authority's certificates, and adds a chip's report to a bundle.
 package attester
 
 import (
@@ -21,7 +21,7 @@ const MaxEvidenceSize = 3030
 type Reporter func(data [64]byte) (attest.Evidence, error)
 
 // HardwareBundle is s.Bundle, with the report of the certificate's chip on the quote.
-func HardwareBundle(s RootSigner, cert attest.Certificate, q attest.Quote, report Reporter) ([]byte, error) {
+func HardwareBundle(s attest.RootSigner, cert attest.Certificate, q attest.Quote, report Reporter) ([]byte, error) {
 	if !cert.Chip.Valid() {
 		return nil, errors.New("the seat's certificate names no chip")
 	}
