@@ -30,7 +30,7 @@ var attackScenes = []scene{
 		builds: []build{
 			{{
 				name: "one offline key is enough", shows: shows(breaks(check.UnverifiedSeals, "one signature too few")),
-				file: "internal/verify/trustroot/approval.go", sound: "n < max(r.RootThreshold, 1)", broken: "n < 1",
+				file: "internal/verify/trustroot/extensions.go", sound: "n < max(r.RootThreshold, 1)", broken: "n < 1",
 			}},
 			{{
 				name: "the phone goes back to an old approval", shows: shows(breaks(check.UnverifiedSeals, "a later one has replaced")),

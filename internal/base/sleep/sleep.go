@@ -5,6 +5,8 @@ package sleep
 import (
 	"context"
 	"time"
+
+	"larchmere.example/blindlot/internal/base/machine"
 )
 
 // For waits for d. If ctx ends first, it returns ctx's error at once.
@@ -18,4 +20,15 @@ func For(ctx context.Context, d time.Duration) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// After is time.After for a server's periodic work.
+func After(ctx context.Context, d time.Duration) <-chan time.Time {
+	m := machine.Of(ctx)
+	if m == nil {
+		return time.After(d)
+	}
+	c := make(chan time.Time, 1)
+	m.AfterFunc(d, func() { c <- time.Now() })
+	return c
 }

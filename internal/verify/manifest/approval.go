@@ -10,6 +10,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
@@ -98,3 +99,17 @@ func (a *Approval) decode(s cryptobyte.String) bool {
 	return s.ReadUint32(&a.Serial) && codec.ReadTime(&s, &a.Expiry) && a.Roster.Read(&s) &&
 		codec.ReadList(&s, &a.Releases, readMeasurement) && codec.ReadList(&s, &a.Signatures, readSignature) && s.Empty()
 }
+
+type approver struct{}
+
+func (approver) Purpose() string { return "blindlot release v1\n" }
+
+type (
+	// An ApproverKey verifies the approval of releases.
+	ApproverKey = sign.Key[approver]
+	// An ApproverSigner approves releases.
+	ApproverSigner = sign.Signer[approver]
+)
+
+// NewApproverSigner derives an approver's key from a secret seed.
+func NewApproverSigner(seed [32]byte) ApproverSigner { return sign.NewSigner[approver](seed) }

@@ -3,6 +3,9 @@ package token
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
+
+	"filippo.io/bigmod"
 
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token/modn"
@@ -82,4 +85,36 @@ func (k *PublicKey) verifySignature(t *Token) error {
 		return errSignature
 	}
 	return nil
+}
+
+// WithMultiplier returns the same key, whose arithmetic uses the Multiplier that prepare makes.
+func (k *PublicKey) WithMultiplier(prepare func(*bigmod.Modulus) modn.Multiplier) *PublicKey {
+	fast := *k
+	fast.n = k.n.WithMultiplier(prepare)
+	return &fast
+}
+
+// Where an issuer gives the public keys of coming epochs, to a GET with no account.
+// A phone uses only those that its manifest names. Issuers older than this path answer 404.
+const (
+	KeyListPath = "/v1/token-keys"
+	KeyListType = "application/octet-stream"
+	// MaxKeyListSize bounds the reply.
+	MaxKeyListSize = 32 * ModulusSize
+)
+
+// ParseKeyList decodes keys that are given as their moduli, one after another.
+func ParseKeyList(list []byte) ([]*PublicKey, error) {
+	if len(list) > MaxKeyListSize || len(list)%ModulusSize != 0 {
+		return nil, problem.New(problem.Malformed, "not a list of token keys")
+	}
+	var keys []*PublicKey
+	for n := range slices.Chunk(list, ModulusSize) {
+		key, err := NewPublicKey(Block(n))
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
 }

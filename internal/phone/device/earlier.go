@@ -6,7 +6,92 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
+
+// readVersion1 reads the first release's record. That knew no chats and no seat's release,
+// and held only tokens of keys that had been in force.
+func readVersion1(in *cryptobyte.String, s *State) bool {
+	d := &s.Draws
+	var budget uint8
+	ok := in.CopyBytes(d.Key[:]) && readTrust(in, &s.Trust) && in.ReadUint8(&budget) && budget <= draw.MaxBudget &&
+		readTime(in, &d.Clock) && readAlarm(in, &d.Alarm) && readHeld(in, &d.Held, readPick1) &&
+		readList(in, &d.Ties, readQuestion1) && in.ReadUint16(&s.Wallet.Used) && readList(in, &s.Wallet.Tokens, readToken1)
+	d.Budget = int(budget)
+	for i := range d.Ties {
+		d.LastTie++
+		d.Ties[i].ID = d.LastTie
+		d.Ties[i].Drawn = d.Clock
+		d.Ties[i].Used = d.Clock
+	}
+	return ok
+}
+
+func readPick1(in *cryptobyte.String, p *draw.Pick) bool {
+	return in.ReadUint32(&p.Seat) && in.ReadUint32(&p.Live)
+}
+
+// readQuestion1 makes a tie of one question. If that was in flight, it failed when the app was updated.
+func readQuestion1(in *cryptobyte.String, t *draw.Tie) bool {
+	q := draw.Question{Failed: true}
+	var inFlight bool
+	ok := in.CopyBytes(q.Digest[:]) && readPick1(in, &t.Pick) && readTime(in, &q.Expiry) &&
+		readBool(in, &inFlight) && readBool(in, &q.Counted)
+	t.Questions = []draw.Question{q}
+	return ok
+}
+
+func readToken1(in *cryptobyte.String, t *Token) bool {
+	return in.ReadUint32(&t.Epoch) && codec.ReadBlob(in, &t.Bytes)
+}
+
+// readVersion3 skips a count of the failures that servers blamed on their load.
+func readVersion3(in *cryptobyte.String, s *State) bool {
+	return readVersion2(in, s) && in.ReadUint64(&s.Stamp) && in.Skip(1) && readChats(in, s)
+}
+
+func readChats(in *cryptobyte.String, s *State) bool {
+	ok := readList(in, &s.Draws.Waits, readTime) && readList(in, &s.Draws.Greetings, readMark)
+	for i := range s.Draws.Ties {
+		ok = ok && readTie3(in, &s.Draws.Ties[i])
+	}
+	return ok
+}
+
+// readTie3 keeps, of a count of a question's failures in different settings and the time of the last, only that a seat was shown it.
+func readTie3(in *cryptobyte.String, t *draw.Tie) bool {
+	ok := in.ReadUint8(&t.Moves) && readBool(in, &t.Continued) && in.CopyBytes(t.Last[:]) && in.CopyBytes(t.Answer[:])
+	for i := range t.Questions {
+		q := &t.Questions[i]
+		var settings uint8
+		ok = ok && readBool(in, &q.Settled) && in.CopyBytes(q.Setting[:]) && in.ReadUint8(&settings) && readTime(in, new(time.Time))
+		q.Shown = settings > 0
+	}
+	return ok
+}
+
+func readVersion4(in *cryptobyte.String, s *State) bool {
+	d := &s.Draws
+	ok := readVersion2(in, s) && readChats(in, s) && in.ReadUint64(&s.Stamp) && readExcess(in, &d.PoolState)
+	for i := range d.Ties {
+		tie := &d.Ties[i]
+		ok = ok && readMark(in, &tie.Asked)
+		for j := range tie.Questions {
+			ok = ok && readBool(in, &tie.Questions[j].Second)
+		}
+	}
+	return ok
+}
+
+func readExcess(in *cryptobyte.String, d *draw.PoolState) bool {
+	ok := in.ReadUint32(&d.Excess.Sum) && readTime(in, &d.Excess.Draws) && readTime(in, &d.Excess.Follows)
+	if d.Held != nil {
+		var cost uint32
+		ok = ok && in.ReadUint32(&cost)
+		d.Held.Toll = draw.Toll(cost)
+	}
+	return ok
+}
 
 // addVersion6 writes the fields that follow those of version 2. Version 5 lacks only each tie's FailingSince.
 func addVersion6(b *cryptobyte.Builder, s *State) {
