@@ -262,7 +262,7 @@ func (r *Replica) Settle(issuing uint32, inUse bool) (voided bool) {
 	if voided {
 		raise(r, &r.state.VoidBelow, issuing+1)
 		r.Follow(Floors{Tokens: r.state.VoidBelow}, nil)
-		r.together = false // whatever else was lost is void too
+		r.together, *r.lastTogether() = false, 0 // whatever else was lost is void too
 	}
 	r.startVoting()
 	return voided
@@ -301,6 +301,9 @@ func (r *Replica) startVoting() {
 		*mark += refillLeap
 	}
 	r.state.Damaged, r.voting, r.ended = false, true, nil
+	if r.together {
+		*r.lastTogether() = r.number
+	}
 	for i := range r.peers {
 		if p := &r.peers[i]; !p.copied {
 			*p = peer{challenge: p.challenge, skipped: true}

@@ -63,13 +63,14 @@ func (r *Replica) Show(seen Showing) (recalled bool) {
 	if r.unused || !old || r.Superseded() {
 		return false
 	}
-	// A replica that started alone has copied a quorum of voting peers, and so lacks nothing.
-	if r.voting && !r.together {
+	// A replica that started alone has copied a quorum of voting peers, and so lacks nothing,
+	// unless it went back with one of them before an earlier start.
+	if r.voting && !r.together && (seen.Mark <= r.known || !r.startedTogetherSince(seen)) {
 		return false
 	}
 	// The mark itself rises only when the replica votes, or a shard that has lost all its disks would not look new.
 	r.shown = max(r.shown, seen.Mark)
-	recalled = r.together && !r.state.Damaged && (r.voting || r.vouched)
+	recalled = !r.state.Damaged && (r.voting || r.together && r.vouched)
 	r.state.Damaged, r.dirty = true, true
 	if recalled {
 		r.voting, r.recalled, r.besideDamage = false, true, r.sawDamage != 0

@@ -59,11 +59,23 @@ func (r *Replica) noteRun(peer int, run RunID) {
 	r.runs[peer] = run
 }
 
+// lastTogether is the last run that voted after starting together with a peer, or zero after a voiding.
+// It is stored in the replica's own place among its sources.
+func (r *Replica) lastTogether() *RunNumber { return &r.state.Sources[r.config.Index].By }
+
+// startedTogetherSince reports whether such a start followed the run that the spender saw. Only then can two old disks have copied each other.
+func (r *Replica) startedTogetherSince(seen Showing) bool {
+	return !seen.Brief && seen.Number < *r.lastTogether()
+}
+
 // madeGood reports whether the replica has copied a quorum of peers since the run that the spender saw, and the spender knows
 // of nothing that those had lost by then. The replica then lacks nothing, however far that run came.
 func (r *Replica) madeGood(seen Showing) bool {
 	sound := 0
 	for i, source := range r.state.Sources {
+		if i == r.config.Index {
+			continue
+		}
 		since := r.voting && source.By == r.number || seen.Number != 0 && seen.Number < source.By
 		if s := seen.Shard[i]; since && (s.Mark <= source.Mark || s.Run == source.Run || s.Run == r.runs[i] || slices.Contains(r.ended, s.Run)) {
 			sound++

@@ -131,6 +131,89 @@ func TestSchedulesWithTwoOldDisksThatAreFoundAfterARestart(t *testing.T) {
 	}
 }
 
+// Two old disks copy each other. One of them, or each in turn, restarts alone before the spender that saw them further on returns.
+func TestSchedulesWithTwoOldDisksThatRestartAlone(t *testing.T) {
+	for seed := range uint64(18) {
+		w := inService(t, seed)
+		w.twoDamaged, w.doubtful = true, never
+		away := w.goBackUnseen(seed&1 != 0, w.machines[:2]...)
+		w.restartAll()
+		w.restartInTurn([][]*machine{w.machines[:1], w.machines[1:2], w.machines[:2]}[seed%3]...)
+		for _, m := range w.machines {
+			m.process.show(away)
+		}
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
+
+// goBackInTurn has so many disks go back unseen. Each makes that good by starting alone, before the next goes back.
+// The spender that saw them further on returns last.
+func (w *world) goBackInTurn(disks int, meanwhile func()) error {
+	idle, away := func() {}, w.seen
+	for i, m := range w.machines[:disks] {
+		old, others := m.disk.afterPowerLoss(), w.seen
+		for asker := range w.machines {
+			w.cutUntil[asker] = [core.MaxReplicas]int{never, never, never}
+		}
+		w.pass(400, idle)
+		w.pass(40, func() { w.spend(w.newSpend(core.Tokens), w.next(i, 2)) })
+		w.pass(400, idle)
+		m.kill()
+		away[i] = w.seen[i]
+		m.disk, w.seen, w.cutUntil = old, others, [core.MaxReplicas][core.MaxReplicas]int{}
+		w.restartInTurn(m)
+	}
+	meanwhile()
+	for _, m := range w.machines {
+		m.process.show(away)
+	}
+	w.settle()
+	return w.failure
+}
+
+func TestSchedulesWithDisksThatGoBackInTurn(t *testing.T) {
+	for seed := range uint64(16) {
+		w := inService(t, seed)
+		disks := 1 + int(seed&1)
+		err := w.goBackInTurn(disks, func() {
+			if seed&8 != 0 && disks == 1 {
+				w.restartAll()
+			}
+			if seed&2 != 0 {
+				w.restartInTurn(w.machines...)
+			}
+			if seed&4 != 0 {
+				w.emptyDisk(2)
+				w.restartInTurn(w.machines[2])
+			}
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// journal/bugs/restart-hides-two-old-disks.md says why this is left.
+func TestKnownIssueTwoDisksThatWentBackInTurnVoidAShardThatHasRestarted(t *testing.T) {
+	w := inService(t, 0)
+	err := w.goBackInTurn(2, func() {
+		w.restartAll()
+		w.restartInTurn(w.machines...)
+	})
+	known.Issue(t, err != nil && strings.Contains(err.Error(), falseAlarm), "%v", err)
+}
+
+// restartInTurn restarts each machine while all its peers vote.
+func (w *world) restartInTurn(machines ...*machine) {
+	for _, m := range machines {
+		m.kill()
+		w.vote(m)
+		w.pass(400, func() {})
+	}
+}
+
 // foundLateBesideRestarts has replica 0 make good an old disk without knowing it. The spender that could tell then reaches only replica 1,
 // in a run that replica 0 never copies. It reaches replica 0 once replica 1 has lost its disk. Replica 0 may have to restart just then.
 func foundLateBesideRestarts(t *testing.T, seed uint64, restart bool) error {
