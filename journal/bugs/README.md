@@ -24,9 +24,11 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [bad-sector-in-digest-keys](bad-sector-in-digest-keys.md): A bad sector in `digest-keys` stopped a ledger replica at every start
 - [bad-sector-stops-ledger-replica](bad-sector-stops-ledger-replica.md): A ledger replica with a bad sector never started again
 - [balancers-resets-look-like-overload](balancers-resets-look-like-overload.md): A misconfigured balancer's resets looked like overload
+- [begun-hello-is-reset-first](begun-hello-is-reset-first.md): A relay reset resumes over TCP, and took every other hello
 - [begun-json-after-words-is-missed](begun-json-after-words-is-missed.md): JSON that the app had begun after other text was not seen as begun
 - [binding-takes-done-for-finish](binding-takes-done-for-finish.md): The mobile binding took a bare `[DONE]` for a finished chat
 - [blame-for-a-crash](blame-for-a-crash.md): A crash was blamed on innocent questions
+- [blank-last-message-mixes-reasoning](blank-last-message-mixes-reasoning.md): After a blank last message, reasoning passed for the answer, or the answer for reasoning
 - [blip-halts-sound-rollout](blip-halts-sound-rollout.md): A cut of 4 s at one machine halted a sound rollout
 - [braces-fail-beside-bare-calls](braces-fail-beside-bare-calls.md): Words with a brace failed beside tools, under a template like Llama 3's
 - [brackets-in-a-result-are-rejected](brackets-in-a-result-are-rejected.md): A tool's plain text was rejected as nested JSON
@@ -52,6 +54,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [cleanup-after-rollout-bars-chats](cleanup-after-rollout-bars-chats.md): Dropping the old release after a rollout barred open chats from their seats
 - [clear-and-animated-pictures](clear-and-animated-pictures.md): The model saw a clear PNG as black, and one frame of an animation
 - [clock-jump-drops-draw](clock-jump-drops-draw.md): A step of the clock dropped a prepared draw for free
+- [close-drops-second-cancel](close-drops-second-cancel.md): Closing a client dropped its second cancel
 - [cold-start-waits-for-third-spender](cold-start-waits-for-third-spender.md): A cold start waits for a third spender
 - [conditional-property-cannot-be-written](conditional-property-cannot-be-written.md): A property under `then`, or one that was only required, could never be written
 - [conditions-double-a-tool](conditions-double-a-tool.md): Each conditional rule doubled a tool
@@ -59,6 +62,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [crash-costs-given-up-batch](crash-costs-given-up-batch.md): An issuer's crash cost the batch of a request that had been given up
 - [crash-in-redraw-empties-budget](crash-in-redraw-empties-budget.md): A crash while a redraw was saved cost the others
 - [crash-looks-like-the-users-fault](crash-looks-like-the-users-fault.md): After a crash, released phones no longer said that the question may be sound
+- [crash-outruns-spare-slots](crash-outruns-spare-slots.md): An issuer's crash still cost failed batches on a slow disk
 - [crash-restarts-neighbour-seats](crash-restarts-neighbour-seats.md): One node's crash restarted its platform's other seats
 - [crashing-nodes-count-as-well](crashing-nodes-count-as-well.md): A rollout gave a false reason for three hours
 - [credit-shows-the-way-to-a-node](credit-shows-the-way-to-a-node.md): Credit still showed the way to a node, in both directions
@@ -439,6 +443,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [restore-after-trial-loses-way-back](restore-after-trial-loses-way-back.md): A restore took the way back from a rollout that followed a trial
 - [restore-beside-cut-off-replicas](restore-beside-cut-off-replicas.md): A restore beside two replicas that were cut off was refused for good
 - [restore-counts-long-absent-seats](restore-counts-long-absent-seats.md): After a restore, seats that had long been out chose the fleet's release
+- [restore-fails-second-region](restore-fails-second-region.md): After a restore, questions for two regions at once fail one
 - [restore-forgets-force](restore-forgets-force.md): A forced rollout halted after a restore
 - [restore-forgets-seats-pool](restore-forgets-seats-pool.md): Seats that were dropped before a restore could never return
 - [restore-freezes-rollback](restore-freezes-rollback.md): A restore froze a rollout in any pool but the last
@@ -448,6 +453,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [restore-undoes-excepted-seats](restore-undoes-excepted-seats.md): A restore undid the first half of a rollback in halves
 - [restore-unretires-seats](restore-unretires-seats.md): A restore forgot which seats were retired
 - [restored-replicas-not-followed](restored-replicas-not-followed.md): No running server followed a log that was restored under new names
+- [restored-state-keeps-dead-wallet](restored-state-keeps-dead-wallet.md): A restored state file failed a question
 - [restored-wallet-fails-across-restarts](restored-wallet-fails-across-restarts.md): A restored wallet fails questions across restarts
 - [restored-wallet-fails-later](restored-wallet-fails-later.md): A restored wallet failed questions once its new batch was used
 - [results-escape-the-nodes-checks](results-escape-the-nodes-checks.md): A tool's results got round the bound on nesting, and spelled control tokens
@@ -591,6 +597,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [timing-ties-an-account](timing-ties-an-account.md): Timing tied an account to a question
 - [tls-retire-after-activate](tls-retire-after-activate.md): Retiring a TLS authority right after activating the next failed questions
 - [tls-rotation-strands-old-nodes](tls-rotation-strands-old-nodes.md): A change of TLS authority cut off nodes of the first release
+- [token-past-trigger-crashes-server](token-past-trigger-crashes-server.md): A token that runs past a call's mark crashes llama.cpp
 - [tool-results-swap](tool-results-swap.md): Tool results out of order swap their facts
 - [tool-round-refused-by-outline](tool-round-refused-by-outline.md): Some templates refuse a plain round of tools
 - [tools-share-definitions](tools-share-definitions.md): A call was forced into another tool's schema
@@ -662,6 +669,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [woken-node-shows-expired-quote](woken-node-shows-expired-quote.md): A node that woke after an hour showed an expired quote
 - [word-list-grammar-refused](word-list-grammar-refused.md): A grammar that lists words is refused
 - [words-inside-a-template-draw-again](words-inside-a-template-draw-again.md): A user's words in the middle of an app's template marked no chat
+- [wrapped-answer-takes-no-schema](wrapped-answer-takes-no-schema.md): A template that wraps its answers took no schema
 - [wrong-clock-replays-first-flight](wrong-clock-replays-first-flight.md): A wrong clock let a relay forward a copied first flight
 - [wrong-region-for-status-and-photos](wrong-region-for-status-and-photos.md): `Status`, `Refill` and an early photo used the first pool
 - [zero-outage-means-a-day](zero-outage-means-a-day.md): An outage limit of zero meant a day

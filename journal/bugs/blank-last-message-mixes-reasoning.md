@@ -7,5 +7,6 @@
 **Cause.** llama.cpp does not begin the model's turn after an empty message. And it closes the reasoning before any other content, where the node passed over white space.
 
 **Fix.** The node drops an empty last message, and judges the others as the server does.
+At first only one empty message was dropped, and a second brought the fault back.
 
 **Test.** `model.TestABlankLastMessageMixesNoReasoningWithTheAnswer`, on real llama.cpp.

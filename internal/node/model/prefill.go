@@ -35,10 +35,12 @@ func hasContent(m chat.Message) bool {
 	return m.Content != nil && (m.Content.Text != "" || len(m.Content.Parts) > 0)
 }
 
-// dropEmptyPrefill drops an app's placeholder for the answer. llama.cpp would not begin the model's turn after it.
+// dropEmptyPrefill drops an app's placeholders for the answer. llama.cpp would not begin the model's turn after one.
 func dropEmptyPrefill(r *chat.Request, _ *terms) error {
-	end := len(r.Messages) - 1
-	if last := r.Messages[end]; end > 0 && last.Role == chat.Assistant && !hasContent(last) && last.ReasoningContent == "" && len(last.ToolCalls) == 0 {
+	for end := len(r.Messages) - 1; end > 0; end-- {
+		if last := r.Messages[end]; last.Role != chat.Assistant || hasContent(last) || last.ReasoningContent != "" || len(last.ToolCalls) > 0 {
+			break
+		}
 		r.Messages = r.Messages[:end]
 	}
 	return nil

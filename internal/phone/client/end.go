@@ -27,7 +27,7 @@ func (a *asking) end(cause error, e call.Ending) error {
 	var farewell *call.Request
 	a.with(func(now call.Time) { record, farewell = a.call.End(now, e) })
 	if farewell != nil {
-		a.sendAside(farewell, call.FarewellLimit, nil)
+		a.client.inBackground(a.aside(farewell, call.FarewellLimit, nil))
 	}
 	if errors.Is(cause, call.StorageFailed) && errors.Is(cause, context.DeadlineExceeded) {
 		a.cancel() // The storage has had all of the call's time, so the app does not wait for it again.

@@ -87,7 +87,7 @@ func (r *run) refute(offered, own checkpoint.Tree) {
 		return
 	}
 	request.Ask.Size = offered.Size
-	r.sendAside(request, call.FarewellLimit, func(ctx context.Context, o *call.Offer) {
+	r.client.inBackground(r.aside(request, call.FarewellLimit, func(ctx context.Context, o *call.Offer) {
 		v, err := view.Parse(o.Data)
 		if err != nil || !own.Extends(offered, v.Consistency) {
 			return
@@ -97,5 +97,5 @@ func (r *run) refute(offered, own checkpoint.Tree) {
 			tree, ok := disputed(piece)
 			return ok && tree == offered
 		})
-	})
+	}))
 }

@@ -51,7 +51,7 @@ func (r *run) home() pool.Tag { return r.call.Region().Home }
 
 func (r *run) probe(p call.Probe) {
 	c := r.client
-	r.sendAside(p.Request, p.Limit, func(ctx context.Context, o *call.Offer) {
+	r.client.inBackground(r.aside(p.Request, p.Limit, func(ctx context.Context, o *call.Offer) {
 		toGateway := askDevice(c, func(now call.Time) *call.Request { return c.device.Probed(now, p, o) })
 		if toGateway == nil {
 			return
@@ -61,5 +61,5 @@ func (r *run) probe(p call.Probe) {
 			c.with(func(now call.Time) { c.device.Regain(now, st, p.Region, result) })
 			return nil
 		})
-	})
+	}))
 }

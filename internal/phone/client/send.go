@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/call"
@@ -81,22 +82,22 @@ func (r *run) ended(x *fetch, result call.Result) {
 // elseAfter is how long a cancel waits for its first relay. Over QUIC, one that has just ended says nothing.
 const elseAfter = 500 * time.Millisecond
 
-// sendAside makes a request that the call wants no report of, and that may outlast it. received may be nil.
-func (r *run) sendAside(request *call.Request, limit time.Duration, received func(context.Context, *call.Offer)) {
+// aside returns the work of a request that the call wants no report of, and that may outlast it. received may be nil.
+func (r *run) aside(request *call.Request, limit time.Duration, received func(context.Context, *call.Offer)) func() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), limit)
 	x := r.client.fetchAside(ctx, request, received)
-	r.client.inBackground(func() {
+	return func() {
 		defer cancel()
-		sendElse := func() {
+		sendElse := sync.OnceFunc(func() {
 			if request.Else != nil {
-				r.sendAside(request.Else, limit, received)
+				r.aside(request.Else, limit, received)()
 			}
-		}
-		doubt := time.AfterFunc(elseAfter, sendElse)
-		if f := x.do(ctx).Fault; doubt.Stop() && f != nil && f.Cause < question.Seat {
+		})
+		defer time.AfterFunc(elseAfter, sendElse).Stop()
+		if f := x.do(ctx).Fault; f != nil && f.Cause < question.Seat {
 			sendElse()
 		}
-	})
+	}
 }
 
 func (c *Client) fetchAside(ctx context.Context, request *call.Request, received func(context.Context, *call.Offer)) *fetch {

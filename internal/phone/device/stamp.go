@@ -30,8 +30,8 @@ func noteRestore(s Storage, st *State) (stamped bool, err error) {
 		return false, err
 	}
 	own := stampOf(st)
-	batches, same := bytes.CutPrefix(record, own[:stampSize])
-	latest := same || st.Stamp == stampDue
+	batches := record[min(len(record), stampSize):]
+	latest := bytes.HasPrefix(record, own[:stampSize]) || st.Stamp == stampDue
 	if !latest && len(record) == 0 {
 		if latest, err = leftByOlderVersion(s, st); err != nil {
 			return false, err
@@ -41,7 +41,7 @@ func noteRestore(s Storage, st *State) (stamped bool, err error) {
 		st.Draws.Restored()
 	}
 	// A Dir that has lost its stamp can tell whether its wallet is affected.
-	if _, isDir := s.(*Dir); !latest && !isDir || same && bytes.Compare(batches, own[stampSize:]) > 0 {
+	if _, isDir := s.(*Dir); !latest && !isDir || bytes.Compare(batches, own[stampSize:]) > 0 {
 		_ = updateRefills(s, func(r *Refills) { r.Failed = true }) // or a question fails, and notes that
 	}
 	return bytes.Equal(record, own), nil

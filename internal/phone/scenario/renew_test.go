@@ -91,6 +91,26 @@ func TestARestoredFolderFailsNoQuestionAndAnUnseenRestoreOne(t *testing.T) {
 	}
 }
 
+func TestARestoredStateFileFailsNoQuestion(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		file := p.withFullWallet(t) + "/" + device.StateRecord
+		backup, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i := range p.state().Wallet.Tokens {
+			p.answer(fmt.Sprint(i))
+		}
+		time.Sleep(5 * time.Minute)
+		if err := os.WriteFile(file, backup, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for range 10 {
+			p.answer("restored")
+		}
+	})
+}
+
 func TestARestoreOfMoreThanABatchFailsNoQuestion(t *testing.T) {
 	for name, c := range map[string]struct {
 		unspent  int
