@@ -437,6 +437,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [responses-mislays-tool-results](responses-mislays-tool-results.md): The Responses API swapped or emptied tools' results
 - [restart-clears-a-doubted-view](restart-clears-a-doubted-view.md): A restart made a phone with a slow clock trust a view that it had doubted
 - [restart-forgets-former-witness](restart-forgets-former-witness.md): A restart in the middle of replacing a witness stalled the log
+- [restart-hides-two-old-disks](restart-hides-two-old-disks.md): One ordinary restart hid two old ledger disks
 - [restart-outlasts-30-seconds](restart-outlasts-30-seconds.md): A turn that waited for its seat's restart outlasted the call's 30 s
 - [restart-renews-deputies-limit](restart-renews-deputies-limit.md): An issuer's restart renewed the deputies' day
 - [restart-while-one-is-dead](restart-while-one-is-dead.md): With one ledger replica dead, a restart of a second stopped the shard
