@@ -188,7 +188,7 @@ func version3(t *testing.T, folder string) []byte {
 	if err := unix.Stat(filepath.Join(folder, "lock"), &lock); err != nil {
 		t.Fatal(err)
 	}
-	const sinceVersion2 = 2*4 + 8 + 4 + 2*8 + crc32.Size // two empty lists, the stamp and the excess
+	const sinceVersion2 = 4 + 2*4 + 8 + 4 + 2*8 + crc32.Size // the batches, two empty lists, the stamp and the excess
 	data := NewState().Marshal()
 	data[0] = 3
 	data = binary.BigEndian.AppendUint64(data[:len(data)-sinceVersion2], uint64(lock.Ctim.Nano()+lock.Size))
