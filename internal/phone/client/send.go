@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/call"
@@ -88,13 +87,13 @@ func (r *run) aside(request *call.Request, limit time.Duration, received func(co
 	x := r.client.fetchAside(ctx, request, received)
 	return func() {
 		defer cancel()
-		sendElse := sync.OnceFunc(func() {
+		sendElse := func() {
 			if request.Else != nil {
 				r.aside(request.Else, limit, received)()
 			}
-		})
-		defer time.AfterFunc(elseAfter, sendElse).Stop()
-		if f := x.do(ctx).Fault; f != nil && f.Cause < question.Seat {
+		}
+		doubt := time.AfterFunc(elseAfter, sendElse)
+		if f := x.do(ctx).Fault; doubt.Stop() && f != nil && f.Cause < question.Seat {
 			sendElse()
 		}
 	}
