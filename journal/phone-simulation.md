@@ -47,6 +47,14 @@ We narrowed them four times, and later looked at each again.
 | A chat needs a spare redraw for every pool that gives views and cannot answer | Only for those that the call did pay to enter. A probe reaches only a relay, so with two bad regions of three, one redraw may not be enough |
 | A second move may draw the dead seat that the first left | The same. That seat is listed and dead, so the first rule owes nothing |
 
+An independent reading, by a model, found more:
+
+- The spare redraw excuses real strandings. Seed 2218 without it is now a known issue.
+- A call that ended in `steering-suspected` is owed nothing. 5,000 seeds passed without that excuse, but no long run has.
+- One listed dead seat cancels the debt even beside a sound pool. Without that excuse 5,000 seeds passed, but four of under 12,000 fresh ones were stranded: 9002285, 9006263, 9006862 and 9010865. In the first, the chat's only redraw meets that seat. So the excuse stays.
+- After a swap of models, nothing checks a chat whose first choice changed, or later turns of one whose first draw was not free.
+- The fourth rule does not count a region that only refuses as answering. A story's count of failures is never reset, so after enough of them every alarm passes.
+
 ## The last run
 
 **All 100,000 stories from seed 8,000,000 passed,** with every fix above and that for [live relays](bugs/live-relays-lure-phones-back.md). Each of the three runs before it found something new, and [one of those stories](bugs/rare-strandings.md) still fails.

@@ -16,9 +16,14 @@ An audit, by a model, found eight tests or drills that had been made easier afte
 The known issues in `phone/scenario` reported a pass because `synctest.Test` drops a skip. `known.Simulate` passes it on.
 
 In one CI run with six drills at once, beside other work and on a host that stole 30% of the time, three drills failed: the generator ran up to 8 s late, and a bare trip's p99 was 245 ms or more.
-Played three at once, with 20 to 28% stolen, that trip took under 75 ms and all passed. CI now plays four at once. No workload or limit changed.
+Played three at once, with 20 to 28% stolen, that trip took under 75 ms and all passed. CI now plays three at once. No workload or limit changed.
 
-**Still eased.** An independent reading, by a model, counts as eased that CI plays four drills at once in place of six, gives `sick-machines.json` its own cores, and gives `overload.json` 20 cores where it missed its goodput on four. `TestTokens` now expects a failed question after a restore that leaves no trace.
+**Still eased.** An independent reading, by a model, counts as eased that CI plays three drills at once on 16 cores in place of six on 20, gives `sick-machines.json` its own cores, and gives `overload.json` 20 cores where it missed its goodput on four. A second reading found more:
+
+- A rollout may restart a seat that is going off shift. The strict form is now expected to fail.
+- A crash ends questions that had begun or been overtaken. Their strict form is now expected to fail; that of the cases with heavy photos is not kept.
+- The victim that is pushed back and forth had a new attacker. It now meets both, and pays the first one once, where it paid four times.
+- Not restored: `e2e/ask_test.go` lets one process send a token many times, `make fuzz` counts inputs in place of a minute, and CI has no stage `known`.
 
 ## After that reading
 

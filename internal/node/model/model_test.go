@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -340,31 +341,42 @@ func TestANodeDoesNotStartOnAServerThatCachesPrompts(t *testing.T) {
 	})
 }
 
+// crashBesideOthers has one question crash the server, and returns how two earlier ones ended.
+func crashBesideOthers(t *testing.T, s *standIn) (overtaken, begun error) {
+	s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
+		if strings.Contains(body, "poison") {
+			s.http.Close()
+		} else if strings.Contains(body, "begun") {
+			send(w, word("a"))
+		}
+		<-r.Context().Done()
+	}
+	var others sync.WaitGroup
+	others.Go(func() { _, overtaken = put(t, s.Engine, askPath, "overtaken") })
+	synctest.Wait()
+	others.Go(func() { _, begun = put(t, s.Engine, askPath, "begun") })
+	synctest.Wait()
+	if _, err := put(t, s.Engine, askPath, "poison"); !errors.Is(err, problem.ModelFailed) {
+		t.Errorf("the cause got %v", err)
+	}
+	others.Wait()
+	return overtaken, begun
+}
+
 func TestOnlyQuestionsThatCameAfterACrashGoOn(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
-		s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
-			if strings.Contains(body, "poison") {
-				s.http.Close()
-			} else if strings.Contains(body, "begun") {
-				send(w, word("a"))
-			}
-			<-r.Context().Done()
+		if overtaken, begun := crashBesideOthers(t, s); !errors.Is(overtaken, problem.ModelFailed) || !errors.Is(begun, problem.ModelFailed) {
+			t.Errorf("an overtaken question got %v, and one that had begun %v", overtaken, begun)
 		}
-		var others sync.WaitGroup
-		for _, question := range []string{"overtaken", "begun"} {
-			others.Go(func() {
-				if _, err := put(t, s.Engine, askPath, question); !errors.Is(err, problem.ModelFailed) {
-					t.Errorf("%s: %v", question, err)
-				}
-			})
-			synctest.Wait()
-		}
-		if _, err := put(t, s.Engine, askPath, "poison"); !errors.Is(err, problem.ModelFailed) {
-			t.Errorf("the cause got %v", err)
-		}
-		others.Wait()
 		if _, err := put(t, s.Engine, askPath, "late"); !errors.Is(err, problem.EngineFailed) {
 			t.Errorf("a later question got %v", err)
 		}
 	})
+}
+
+func TestKnownIssueACrashEndsQuestionsThatHadBegunOrBeenOvertaken(t *testing.T) {
+	var overtaken, begun error
+	simulate(t, func(t *testing.T, s *standIn) { overtaken, begun = crashBesideOthers(t, s) })
+	goOn := errors.Is(overtaken, problem.EngineFailed) && errors.Is(begun, problem.EngineFailed)
+	known.Issue(t, !goOn, "an overtaken question got %v, and one that had begun %v", overtaken, begun)
 }

@@ -108,21 +108,31 @@ func TestAVictimThatIsPushedIntoAnotherRegionKeepsNearItsShare(t *testing.T) {
 	}
 }
 
-// Each region fails whatever is drawn in it, and answers the probes that the other's failures cause.
+// Each region fails whatever is drawn in it. Only one whose gateways answer can draw the victim back.
 func TestAVictimThatIsPushedBackAndForthPaysForEachMove(t *testing.T) {
 	const questions = 8
-	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		f.Gateway = func(fabrictest.Request) error { return problem.Unavailable }
-		fill := fillerOf(p)
-		for n := range 2 * questions {
-			fill()
-			p.ask(fmt.Sprint(n / 2))
-			p.restart()
-		}
-		if paid := p.count(client.Paid); paid != 4 || p.freeDraws() > questions {
-			t.Errorf("%d questions made %d free draws and %d paid ones", questions, p.freeDraws(), paid)
-		}
-	})
+	for name, attack := range map[string]struct {
+		play func(*fabrictest.Fabric)
+		paid int
+	}{
+		"gateways refuse": {func(f *fabrictest.Fabric) { f.Gateway = func(fabrictest.Request) error { return problem.Unavailable } }, 4},
+		"only views work": {func(f *fabrictest.Fabric) { f.Intercept = regionFailures["only views work"] }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				attack.play(f)
+				fill := fillerOf(p)
+				for n := range 2 * questions {
+					fill()
+					p.ask(fmt.Sprint(n / 2))
+					p.restart()
+				}
+				if paid := p.count(client.Paid); paid != attack.paid || p.freeDraws() > questions {
+					t.Errorf("%d questions made %d free draws and %d paid ones", questions, p.freeDraws(), paid)
+				}
+			})
+		})
+	}
 }
 
 // fillerOf returns a fillWallet for two regions.

@@ -71,6 +71,9 @@ func (s *story) prospects(c *chat, at time.Time) (sure, ownIsDead bool) {
 
 // traps counts the pools that a call has paid to enter, whose relays answer and which cannot. Only asking there shows that.
 func (s *story) traps(draws []client.Draw) int {
+	if s.trapsAreFree {
+		return 0
+	}
 	entered := map[string]bool{}
 	for _, d := range draws {
 		p := s.poolOf(d.Seat)

@@ -65,6 +65,20 @@ func TestKnownIssueAChatRunsOutOfTimeAtTwoRegionsSilentIssuers(t *testing.T) {
 	known.Issue(t, fails, "the chat's 30 s end before it is answered in the third region")
 }
 
+func TestKnownIssueAChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer(t *testing.T) {
+	tokens()
+	var broken string
+	for try := 0; try < 20 && broken == ""; try++ {
+		synctest.Test(t, func(*testing.T) {
+			s := newStory(2218)
+			s.trapsAreFree = true
+			s.play()
+			broken = s.broken
+		})
+	}
+	known.Issue(t, broken == "an open chat is stranded after ten minutes", "the rule broken is %q", broken)
+}
+
 func keepsTheRules(t *testing.T, seed int) bool {
 	var s *story
 	synctest.Test(t, func(*testing.T) {
@@ -110,6 +124,7 @@ type story struct {
 	swapped      bool   // any models
 	movedSeat    bool   // which changes the shifts
 	everHadFault bool
+	trapsAreFree bool // one redraw must be enough, whatever pools a call enters
 }
 
 // A chat is a named one that has had a seat.

@@ -36,6 +36,7 @@ type pooled struct {
 	least    [2]int // live seats of each pool
 	// earlierLog has an earlier release write the manifests.
 	earlierLog bool
+	excused    int // times that scale found a seat restarting before its drain was over
 }
 
 func seatsFrom(first, end int) manifest.Roster {

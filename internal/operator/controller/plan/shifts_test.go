@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
@@ -86,7 +87,10 @@ func (w *pooled) scale(d time.Duration, broken manifest.Roster) (least float64) 
 				if w.fleet.Rollout.running() && w.manifest.Restarting(seat) && outAt[seat].IsZero() {
 					outAt[seat] = w.now
 				}
-				if state != manifest.Draining && !outAt[seat].Equal(w.now) {
+				if state == manifest.Draining {
+					continue
+				}
+				if w.excused++; !outAt[seat].Equal(w.now) {
 					w.t.Fatalf("at %v, seat %d is %v", seen, seat, state)
 				}
 			}
@@ -117,11 +121,21 @@ func TestAThinShiftMeetsItsFloorThoughHalfOfItWasEvictedByDay(t *testing.T) {
 	}
 }
 
-func TestARolloutGoesOnAcrossANight(t *testing.T) {
-	w := newNightly(t, 40*time.Minute)
+// rollIntoANight starts a rollout as the shift changes, and returns what scale found until after midnight.
+func rollIntoANight(t *testing.T) (w *pooled, least float64) {
+	w = newNightly(t, 40*time.Minute)
 	w.scale(time.Minute, manifest.Roster{})
 	w.roll("large", api.Rollout{Release: releaseB, Over: config.Duration(30 * time.Minute)})
-	evening := w.scale(50*time.Minute, manifest.Roster{})
+	return w, w.scale(50*time.Minute, manifest.Roster{})
+}
+
+func TestKnownIssueARolloutRestartsASeatThatIsGoingOffShift(t *testing.T) {
+	w, _ := rollIntoANight(t)
+	known.Issue(t, w.excused > 0, "%d times a seat was out where it should have been draining", w.excused)
+}
+
+func TestARolloutGoesOnAcrossANight(t *testing.T) {
+	w, evening := rollIntoANight(t)
 	w.want(0, releaseB, 6)
 	w.jump(w.now.Add(7*time.Hour + 10*time.Minute))
 	morning := w.scale(50*time.Minute, manifest.Roster{})
