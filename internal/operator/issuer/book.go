@@ -59,7 +59,7 @@ type holding struct {
 	wanted, reserved int
 	// changed is closed when credit comes or a claim ends. It is nil while nobody waits.
 	changed chan struct{}
-	// stored is the content of its file of spare slots, or nil.
+	// stored is its entry among the files of spare slots, or nil.
 	stored []byte
 }
 

@@ -109,7 +109,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 
 	quota := newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota))
 	quota.inherit(string(c.DataDir))
-	quota.readSpares(string(c.DataDir))
+	spareFiles := quota.readSpares(string(c.DataDir))
 	defer func() {
 		if err := quota.bequeath(string(c.DataDir)); err != nil {
 			env.Log.Warn("cannot store the accounts' credit", "error", err)
@@ -152,7 +152,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { deputy.Run(ctx); return nil })
 	g.Go(func() error { accounts.Run(ctx); return nil })
-	g.Go(func() error { quota.keepSpares(ctx, string(c.DataDir), env.Log); return nil })
+	g.Go(func() error { quota.keepSpares(ctx, spareFiles, env.Log); return nil })
 	g.Go(func() error { ring.Run(ctx); return nil })
 	g.Go(func() error { cert.Follow(ctx); return nil })
 	return g.Wait()

@@ -110,10 +110,10 @@ func (f *simFleet) makeIssuer(s *simServer) {
 		defer client.CloseIdleConnections()
 		q := newQuota(spends, DefaultDailyQuota)
 		q.inherit(dir)
-		q.readSpares(dir)
+		files := q.readSpares(dir)
 		var keeping sync.WaitGroup
 		defer keeping.Wait()
-		keeping.Go(func() { q.keepSpares(ctx, dir, env.Log) })
+		keeping.Go(func() { q.keepSpares(ctx, files, env.Log) })
 		issuer := newServer(env, f.fixture, f.accounts, q, peers{client, func() []serve.Endpoint { return others }})
 		s.set(issuer)
 		defer s.set(nil)

@@ -2,6 +2,9 @@ package issuer
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -12,6 +15,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/summed"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -22,9 +28,8 @@ import (
 func runOn(t *testing.T, l spender, dir string) (q *quota, crash func()) {
 	q = newQuota(l, 256)
 	q.inherit(dir)
-	q.readSpares(dir)
 	ctx, cancel := context.WithCancel(t.Context())
-	go q.keepSpares(ctx, dir, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	go q.keepSpares(ctx, q.readSpares(dir), slog.New(slog.NewTextHandler(t.Output(), nil)))
 	return q, func() { cancel(); synctest.Wait() }
 }
 
@@ -85,20 +90,81 @@ func TestACrashDoesNotCostTheBatchOfARequestThatFailed(t *testing.T) {
 	}
 }
 
-func TestTheSpareSlotsOfManyAccountsReachASlowDiskWithinASweep(t *testing.T) {
+func spareFilesIn(dir string) []string {
+	return must(filepath.Glob(filepath.Join(dir, sparesDir, "*", "*")))
+}
+
+func nth(i int) account.Account { return account.Account{ID: account.ID(strconv.Itoa(i))} }
+
+// leaveBatch pays for 64 tokens and returns them, as a request does that is given up while it is signed.
+func leaveBatch(t *testing.T, q *quota, a account.Account) {
+	charged := must(q.take(t.Context(), someDay, q.tally(someDay.Number, a), 64))
+	(&server{quota: q}).cancel(order{who: a, today: someDay}, bill{charged: charged})
+}
+
+// wantLeft takes what is left of an account's quota.
+func wantLeft(t *testing.T, q *quota, a account.Account, want int) {
+	t.Helper()
+	if got, _ := q.take(t.Context(), someDay, q.tally(someDay.Number, a), 1000); got != want {
+		t.Errorf("account %s got %d tokens of %d", a.ID, got, want)
+	}
+}
+
+// Each file costs two syncs, which a slow disk does in turn.
+func TestTheSpareSlotsOfManyAccountsShareOneFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files, began := map[string][]byte{}, time.Now()
+		l, dir := new(memoryLedger), t.TempDir()
+		q, crash := runOn(t, l, dir)
 		for i := range 400 {
-			files[strconv.Itoa(i)] = nil
+			leaveBatch(t, q, nth(i))
 		}
-		var stored atomic.Int64
-		must(0, storeAll(t.Context(), files, func(string, []byte) error {
-			time.Sleep(30 * time.Millisecond)
-			stored.Add(1)
-			return nil
-		}))
-		if took := time.Since(began); stored.Load() != 400 || took > sweepEvery {
-			t.Errorf("%d were stored in %v", stored.Load(), took)
+		time.Sleep(2*sweepEvery + 1)
+		if n := len(spareFilesIn(dir)); n != 1 {
+			t.Errorf("%d files", n)
+		}
+		// A third of the accounts use their slots, and a third exchange them for others, which outdates their entries.
+		for i := 0; i < 399; i += 3 {
+			must(q.takeFor(t.Context(), someDay, nth(i), 64))
+			leaveBatch(t, q, nth(i+1))
+		}
+		for range 2 {
+			time.Sleep(time.Minute)
+			crash()
+			q, crash = runOn(t, l, dir)
+		}
+		for i := range 399 {
+			wantLeft(t, q, nth(i), []int{192, 256, 256}[i%3])
+		}
+		wantLeft(t, q, nth(399), 256)
+	})
+}
+
+func TestSpareSlotsThatCouldNotBeStoredAreTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, dir := new(memoryLedger), t.TempDir()
+		q, crash := runOn(t, l, dir)
+		inTheWay := filepath.Join(dir, sparesDir)
+		must(0, os.WriteFile(inTheWay, nil, 0o600))
+		leaveBatch(t, q, ada)
+		time.Sleep(3*sweepEvery + 1)
+		must(0, os.Remove(inTheWay))
+		time.Sleep(sweepEvery)
+		crash()
+		q, _ = runOn(t, l, dir)
+		wantLeft(t, q, ada, 256)
+	})
+}
+
+func TestAFileWithOneAccountsSpareSlotsOpens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, day := t.TempDir(), dayOf(ada.ID, someDay.Number)
+		path := filepath.Join(dir, sparesDir, fmt.Sprintf("%d/%x", someDay.Number, day[:8]))
+		entry := fmt.Appendf(nil, `{"number":%d,"id":%s,"rounds":[2147483650,2147483651]}`, someDay.Number, must(json.Marshal(shortID(day[:]))))
+		must(0, errors.Join(durable.MkdirAll(filepath.Dir(path)), summed.Write(path, entry, 0o600)))
+		q, _ := runOn(t, new(memoryLedger), dir)
+		wantLeft(t, q, ada, 256+2*slotSize)
+		if time.Sleep(time.Minute); len(spareFilesIn(dir)) != 0 {
+			t.Error("the file stays once its slots are used")
 		}
 	})
 }
@@ -133,7 +199,7 @@ func TestSpareSlotsLeaveTheDiskOnceUsedOrOld(t *testing.T) {
 		q, _ := runOn(t, &slowLedger{delay: 3 * time.Second}, dir)
 		want := func(files int, when string) {
 			time.Sleep(time.Minute)
-			if got := must(filepath.Glob(filepath.Join(dir, sparesDir, "*", "*"))); len(got) != files {
+			if got := spareFilesIn(dir); len(got) != files {
 				t.Errorf("%s: %v", when, got)
 			}
 		}
