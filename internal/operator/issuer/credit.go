@@ -44,7 +44,10 @@ func (s *server) take(ctx context.Context, epoch manifest.LedgerEpoch, t *tally,
 			return granted, errUnproven
 		}
 		if found = s.borrow(ctx, t, n-granted, granted); found == nothing {
-			t.drained.Store(new(time.Now()))
+			if granted == 0 { // otherwise this request may yet fail, and return its tokens
+				t.drained.Store(new(time.Now()))
+			}
+			return granted, errQuota
 		}
 	}
 }

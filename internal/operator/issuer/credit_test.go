@@ -129,3 +129,24 @@ func TestNobodyRefusesWhileStoredCreditIsUnclaimed(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestThatTookTheLastTokensAndFailedLeavesNoRefusalBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 10)
+		s, o := f.issuers[0], order{who: ada, today: must(quotaEpoch(f.latest(), time.Now()))}
+		got, err := s.take(t.Context(), o.today, s.quota.tally(o.today.Number, ada), 12)
+		if got != 10 || !errors.Is(err, problem.QuotaExceeded) {
+			t.Fatalf("got %d: %v", got, err)
+		}
+		if _, err := f.takeAt(0, 1); !errors.Is(err, problem.Unavailable) {
+			t.Errorf("while that request may yet fail: %v", err)
+		}
+		s.cancel(o, bill{charged: got})
+		must(f.takeAt(1, 1))
+		held, _ := f.issuers[1].take(t.Context(), o.today, f.issuers[1].quota.tally(o.today.Number, ada), 9)
+		f.issuers[1].cancel(o, bill{charged: held})
+		if n, err := f.takeAt(0, 9); n != 9 {
+			t.Errorf("%d of the 9 tokens that a peer holds: %v", n, err)
+		}
+	})
+}
