@@ -52,7 +52,7 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 			b.tools[tool.Function.Name] = b.grammar.Parameters(tool.Function.Parameters).Or(b.tools[tool.Function.Name])
 		}
 		b.answer, r.ToolChoice = b.form.grammar(b.grammar, b.tools, t), &chat.ToolChoice{Mode: "none"}
-	case t.mustCall && d.verbatim != nil && d.verbatim.budget >= 0: // which can abort the server
+	case t.mustCall && d.bound != nil && d.bound.budget >= 0: // which can abort the server
 		return errors.New(`this model server cannot require a call while its release limits reasoning: set "tool_choice" to auto`)
 	case r.Logprobs && (len(r.Stop) > 0 || r.Messages[len(r.Messages)-1].Role == chat.Assistant): // whose tokens its whole answer does not tell apart
 		return errors.New(`this model server cannot give "logprobs" beside "tools" with "stop" or the start of an answer: leave one out`)
@@ -72,23 +72,24 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 // bind gives a request its grammar, if it has one, once its messages are as the server will get them.
 // It returns the reader of the answer's reasoning, or nil if that is left to the server.
 func (d *llamaDialect) bind(ctx context.Context, s *server, r *chat.Request, t *terms) (thoughts *thoughtReader, _ error) {
-	b, parts, reasoning := t.binding, d.readsVerbatim(t), schema.Row()
-	if d.thoughts != nil && (b != nil || parts) {
-		prompt, err := d.thoughts.promptEnd(ctx, s, r)
+	v, marks := d.reading(t)
+	b, parts, reasoning := t.binding, v != nil, schema.Row()
+	if marks != nil && (b != nil || parts) {
+		prompt, err := marks.promptEnd(ctx, s, r)
 		if err != nil {
 			return nil, err
 		}
 		if b != nil {
-			reasoning = d.thoughts.grammar(b.grammar, prompt)
+			reasoning = marks.grammar(b.grammar, prompt)
 		}
 		if parts {
-			thoughts = d.thoughts.reader(prompt)
+			thoughts = marks.reader(prompt)
 		}
 	}
 	if t.begun != "" && (b.form == nil || b.form.mark == "") {
 		// The grammar then starts with the model's turn, and passes over the marks before what has begun.
-		if reasoning = schema.AnyBut([]rune(t.begun)[0]); d.thoughts != nil {
-			reasoning = b.grammar.Through(strings.TrimSpace(d.thoughts.after), reasoning, false)
+		if reasoning = schema.AnyBut([]rune(t.begun)[0]); marks != nil {
+			reasoning = b.grammar.Through(strings.TrimSpace(marks.after), reasoning, false)
 		}
 	}
 	if b != nil && b.answer != "" {

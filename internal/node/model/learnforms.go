@@ -17,8 +17,8 @@ func (d *llamaDialect) learnForms(ctx context.Context, s *server, controlTokens 
 	if d.toolTemplate.WritesJSON, err = writesJSON(ctx, s); err != nil {
 		return err
 	}
-	t := trial{server: s}
-	t.marks, err = learnThoughts(ctx, s)
+	marks, err := learnThoughts(ctx, s)
+	t := trial{server: s, marks: marks}
 	if t.note(err); t.marks != nil {
 		switch t.write(ctx, "", "{}") {
 		case withoutThought:
@@ -33,12 +33,35 @@ func (d *llamaDialect) learnForms(ctx context.Context, s *server, controlTokens 
 	if t.note(err); calls != nil && t.write(ctx, `,"tool_choice":"none",`+trialTools, calls.sample()) != altered {
 		d.calls, sample = calls, calls.sample()
 	}
-	if t.marks != nil && t.marks.areSimple() {
-		if v := newVerbatim(t.marks, d.calls, controlTokens); t.write(v.in(ctx), "", sample) != altered {
-			d.verbatim = v
-		}
+	if marks == nil || !marks.areSimple() {
+		return t.err
+	}
+	v, takesBareAnswers := newVerbatim(marks, d.calls, controlTokens), t.marks != nil
+	if t.marks = marks; t.write(v.in(ctx), "", sample) == altered {
+		return t.err
+	}
+	// A server that parts no reasoning takes a bare answer even if it would strip marks from another.
+	if takesBareAnswers && d.thoughts == nil {
+		wraps, err := wrapsAnswers(ctx, s)
+		t.note(err)
+		takesBareAnswers = !wraps
+	}
+	if d.bound = v; takesBareAnswers {
+		d.verbatim = v
 	}
 	return t.err
+}
+
+// wrapsAnswers reports whether the template begins an answer with a mark, such as <response>, that it leaves to the model to write.
+func wrapsAnswers(ctx context.Context, s *server) (bool, error) {
+	begun, err := render(ctx, s, []byte(begunAnswer))
+	if err != nil {
+		return false, err
+	}
+	earlier, err := render(ctx, s, []byte(`{"messages":[`+hello+`,{"role":"assistant","content":"Zanswer"},`+hello+`]}`))
+	before, _, _ := strings.Cut(earlier, "Zanswer")
+	marks := bracketed.FindAllString(before, -1)
+	return len(marks) > 0 && !strings.Contains(begun, marks[len(marks)-1]), err
 }
 
 // A trial makes the model write samples.

@@ -22,8 +22,8 @@ type llamaDialect struct {
 	// thoughts is nil if the server parts no reasoning from an answer, and calls if only the server can read the model's calls.
 	thoughts *thoughtMarks
 	calls    *callForm
-	// verbatim is set if the node knows all that stands around the reasoning.
-	verbatim *verbatim
+	// bound is set if the node knows all that stands around the reasoning, and verbatim if the model also puts no marks around an answer.
+	bound, verbatim *verbatim
 	// parsesResults says that the server parses a tool's result that is JSON, for the template to print again.
 	parsesResults bool
 	toolTemplate  schema.Template
@@ -31,13 +31,23 @@ type llamaDialect struct {
 
 // heed takes over the server's budget for reasoning, which only its chat endpoint applies.
 func (d *llamaDialect) heed(config *launch.Model) {
-	if budget, err := strconv.Atoi(config.Option("--reasoning-budget")); err == nil && d.verbatim != nil {
-		d.verbatim.budget = budget
+	if budget, err := strconv.Atoi(config.Option("--reasoning-budget")); err == nil && d.bound != nil {
+		d.bound.budget = budget
 	}
 }
 
-// readsVerbatim reports whether the node can read all of an answer with no help from the server.
-func (d *llamaDialect) readsVerbatim(t *terms) bool { return d.verbatim != nil && !t.serverBindsCalls }
+// reading returns the way to read all of an answer with no help from the server, and the marks of the reasoning that comes apart from it. Either may be nil.
+func (d *llamaDialect) reading(t *terms) (*verbatim, *thoughtMarks) {
+	switch b := t.binding; {
+	case t.serverBindsCalls:
+		return nil, nil
+	// The grammar then spells out the answer, which has no room for the template's marks, nor for reasoning that the release leaves in the text.
+	case d.bound != nil && b != nil && (b.form == nil || t.mustCall && b.form.mark == ""):
+		return d.bound, d.bound.thoughts
+	default:
+		return d.verbatim, d.thoughts
+	}
+}
 
 // declined reports whether the server has answered a request with an error.
 func declined(err error) bool { return errors.Is(err, faultError) || errors.Is(err, problem.Rejected) }

@@ -40,10 +40,15 @@ func llamaWith(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, hom
 
 func startLlama(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, home string, _ error) {
 	socket := filepath.Join(t.TempDir(), "s.sock")
+	// A first "--grammar" stands in for the model's training, so it is no part of the release.
+	var habit []string
+	if len(args) > 0 && args[0] == "--grammar" {
+		habit, args = args[:2], args[2:]
+	}
 	args = append(args, "--host", "{socket}", "--cache-ram", "0", "--slot-prompt-similarity", "0", "--parallel", "2", "--ctx-size", "8192", "--threads", "1", "--n-predict", "64")
 	config := &launch.Model{Args: args, Files: []launch.File{{Path: "/"}}, Cache: cache}
 	ctx, cancel := context.WithCancel(t.Context())
-	server := exec.CommandContext(ctx, tinymodel.Server(t), config.Servers()[0].Args...)
+	server := exec.CommandContext(ctx, tinymodel.Server(t), slices.Concat(habit, config.Servers()[0].Args)...)
 	server.Args[slices.Index(server.Args, "{socket}")], server.Dir = socket, t.TempDir()
 	if err := server.Start(); err != nil {
 		t.Fatal(err)

@@ -133,8 +133,8 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 			if thoughts, err = d.bind(ctx, &e.server, r, terms); err != nil {
 				return err
 			}
-			if d.readsVerbatim(terms) {
-				ctx = d.verbatim.in(ctx)
+			if v, _ := d.reading(terms); v != nil {
+				ctx = v.in(ctx)
 			}
 		}
 		var calls *callReader

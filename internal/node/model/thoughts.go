@@ -18,13 +18,15 @@ type thoughtMarks struct {
 	before, opener, after string
 }
 
+const begunAnswer = `{"messages":[` + hello + `,{"role":"assistant","reasoning_content":"Zthought","content":"Zanswer"}]}`
+
 // learnThoughts has the server write the prompt that goes on from some reasoning and an answer. It returns nil if that has no reasoning.
 func learnThoughts(ctx context.Context, s *server) (*thoughtMarks, error) {
 	asked, err := render(ctx, s, []byte(`{"add_generation_prompt":false,"messages":[`+hello+`]}`))
 	if err != nil {
 		return nil, err
 	}
-	begun, err := render(ctx, s, []byte(`{"messages":[`+hello+`,{"role":"assistant","reasoning_content":"Zthought","content":"Zanswer"}]}`))
+	begun, err := render(ctx, s, []byte(begunAnswer))
 	around := splitAt(begun, "Zthought", "Zanswer")
 	if around == nil || strings.TrimSpace(around[1]) == "" {
 		return nil, err

@@ -1,0 +1,46 @@
+package model
+
+import (
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/wire/chat"
+)
+
+const someThought = "<think>\nHm.\n</think>\n\n"
+
+func TestATemplateThatWrapsItsAnswersTakesASchema(t *testing.T) {
+	const value, rest = `{"mg": 5}`, "5}"
+	template := strings.Replace(templateWith(jsonCall, ""), "m.content or ''", "'<response>' + m.content + '</response>' if m.role == 'assistant' and m.content else (m.content or '')", 1)
+	for _, format := range []string{"deepseek", "none"} {
+		s := speakerOf(t, template, []string{value, someThought + value, rest}, "--grammar", `root ::= "<response>" [a-z]{60} "</response>"`, "--reasoning-format", format)
+		for _, c := range []struct{ messages, fields, text, thought string }{
+			{hello, jsonMode, value, ""},
+			{hello, `"json_schema":{"required":["mg"]}`, someThought + value, "Hm."},
+			{hello, `"structured_outputs":{"choice":["5}"]}`, rest, ""},
+			{begunWith(`{"mg": `), jsonMode, rest, ""},
+		} {
+			got, err := s.meansAfter(t, c.messages, c.fields, c.text)
+			if err != nil || got.Text() != strings.TrimPrefix(c.text, someThought) || got.Thought() != c.thought {
+				t.Errorf("with %s and the format %s, %q came as %q after %q: %v", c.fields, format, c.text, got.Text(), got.Thought(), err)
+			}
+		}
+		a, err := put(t, s.Engine, chat.Path, chatOf("q", `"max_tokens":30`))
+		if err != nil || strings.Contains(hear(t, a.Bytes()).text, "<") {
+			t.Errorf("with the format %s, free words came as %s: %v", format, a.Bytes(), err)
+		}
+	}
+}
+
+func TestAModelWhoseReasoningStaysInTheTextReasonsUnderAGrammar(t *testing.T) {
+	const value, call = `{"mg":5}`, `{"name": "f", "parameters": {"mg":5}}`
+	s := speakerOf(t, templateWith(bareCall, ""), []string{someThought + value, someThought + call}, "--reasoning-format", "none")
+	for fields, answer := range map[string]string{jsonMode: value, strictTool(`{"type":"object"}`) + `,"tool_choice":"required"`: call} {
+		if got, err := s.means(t, fields, someThought+answer); err != nil || got.Text()+argumentsOf(got) != value || got.Thought() != "Hm." {
+			t.Errorf("with %s: got %q and %s after %q: %v", fields, got.Text(), argumentsOf(got), got.Thought(), err)
+		}
+	}
+	if got, err := s.means(t, `"n":1`, someThought+value); err != nil || got.Text() != someThought+value {
+		t.Errorf("with no grammar: got %q after %q: %v", got.Text(), got.Thought(), err)
+	}
+}

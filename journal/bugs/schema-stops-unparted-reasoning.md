@@ -1,0 +1,12 @@
+# With `--reasoning-format none`, a schema kept the model from reasoning
+
+**Found by** a review, by a model.
+
+**How it showed.** The answer began at once, with no error. So did a required call that has no mark.
+
+**Cause.** The grammar had room for reasoning only if the server parted it from the answer.
+
+**Fix.** Where a grammar spells out the answer, and one mark ends the reasoning, the node parts the two itself. Free answers keep their reasoning in the text, as the release has asked.
+A model whose reasoning ends in more than one mark, such as gpt-oss, still gets no room for it under that option.
+
+**Test.** `model.TestAModelWhoseReasoningStaysInTheTextReasonsUnderAGrammar`, on real llama.cpp.
