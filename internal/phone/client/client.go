@@ -78,7 +78,7 @@ func New(cfg *Config, opts Options) (*Client, error) {
 		opts.Watcher = new(Watcher)
 	}
 	c := &Client{config: cfg, opts: opts, device: call.NewDevice(cfg.root, call.Full{Shipped: cfg.root})}
-	c.network.start(cfg, opts.Transport, c.now)
+	c.network = network{config: cfg, given: opts.Transport, now: c.now}
 	c.device.Allow(cfg.regions)
 	_, c.device.NoHeartbeats = opts.Transport.(interface{ HearsNoHeartbeats() })
 	c.refillers = map[pool.Tag]*wallet.Refiller{}

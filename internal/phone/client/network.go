@@ -32,12 +32,6 @@ type network struct {
 	ownRoots string                              // the authorities that own or the copies trust
 }
 
-func (n *network) start(config *Config, given http.RoundTripper, now func() time.Time) {
-	n.config = config
-	n.given = given
-	n.now = now
-}
-
 // transport returns the transport under a trust root, which may name other authorities than the one before it.
 func (n *network) transport(root *trustroot.Root) http.RoundTripper {
 	if n.given != nil {

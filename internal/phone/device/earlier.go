@@ -36,7 +36,7 @@ func readQuestion1(in *cryptobyte.String, t *draw.Tie) bool {
 	q := draw.Question{Failed: true}
 	var inFlight bool
 	ok := in.CopyBytes(q.Digest[:]) && readPick1(in, &t.Pick) && readTime(in, &q.Expiry) &&
-		readBool(in, &inFlight) && readBool(in, &q.Counted)
+		readFlags(in, &inFlight) && readFlags(in, &q.Counted)
 	t.Questions = []draw.Question{q}
 	return ok
 }
@@ -60,11 +60,11 @@ func readChats(in *cryptobyte.String, s *State) bool {
 
 // readTie3 keeps, of a count of a question's failures in different settings and the time of the last, only that a seat was shown it.
 func readTie3(in *cryptobyte.String, t *draw.Tie) bool {
-	ok := in.ReadUint8(&t.Moves) && readBool(in, &t.Continued) && in.CopyBytes(t.Last[:]) && in.CopyBytes(t.Answer[:])
+	ok := in.ReadUint8(&t.Moves) && readFlags(in, &t.Continued) && in.CopyBytes(t.Last[:]) && in.CopyBytes(t.Answer[:])
 	for i := range t.Questions {
 		q := &t.Questions[i]
 		var settings uint8
-		ok = ok && readBool(in, &q.Settled) && in.CopyBytes(q.Setting[:]) && in.ReadUint8(&settings) && readTime(in, new(time.Time))
+		ok = ok && readFlags(in, &q.Settled) && in.CopyBytes(q.Setting[:]) && in.ReadUint8(&settings) && readTime(in, new(time.Time))
 		q.Shown = settings > 0
 	}
 	return ok
@@ -77,7 +77,7 @@ func readVersion4(in *cryptobyte.String, s *State) bool {
 		tie := &d.Ties[i]
 		ok = ok && readMark(in, &tie.Asked)
 		for j := range tie.Questions {
-			ok = ok && readBool(in, &tie.Questions[j].Second)
+			ok = ok && readFlags(in, &tie.Questions[j].Second)
 		}
 	}
 	return ok

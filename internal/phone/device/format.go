@@ -88,11 +88,11 @@ func addDraws(b *cryptobyte.Builder, d *draw.State) {
 }
 
 func addHeld(b *cryptobyte.Builder, h *draw.Held) {
-	addBool(b, h != nil)
+	addFlags(b, h != nil)
 	if h != nil {
 		addPick(b, h.Pick)
 		addTime(b, h.At)
-		addBool(b, h.Pinned)
+		addFlags(b, h.Pinned)
 	}
 }
 
@@ -120,7 +120,7 @@ func readAlarm(in *cryptobyte.String, a *draw.Alarm) bool {
 
 func readHeld(in *cryptobyte.String, held **draw.Held, readPick func(*cryptobyte.String, *draw.Pick) bool) bool {
 	var present bool
-	if !readBool(in, &present) {
+	if !readFlags(in, &present) {
 		return false
 	}
 	if !present {
@@ -128,7 +128,7 @@ func readHeld(in *cryptobyte.String, held **draw.Held, readPick func(*cryptobyte
 	}
 	h := new(draw.Held)
 	*held = h
-	return readPick(in, &h.Pick) && readTime(in, &h.At) && readBool(in, &h.Pinned)
+	return readPick(in, &h.Pick) && readTime(in, &h.At) && readFlags(in, &h.Pinned)
 }
 
 func addTie(b *cryptobyte.Builder, t *draw.Tie) {
@@ -156,13 +156,13 @@ func addQuestion(b *cryptobyte.Builder, q *draw.Question) {
 	b.AddBytes(q.Digest[:])
 	addTime(b, q.Started)
 	addTime(b, q.Expiry)
-	addBool(b, q.Failed)
-	addBool(b, q.Counted)
+	addFlags(b, q.Failed)
+	addFlags(b, q.Counted)
 }
 
 func readQuestion(in *cryptobyte.String, q *draw.Question) bool {
 	return in.CopyBytes(q.Digest[:]) && readTime(in, &q.Started) && readTime(in, &q.Expiry) &&
-		readBool(in, &q.Failed) && readBool(in, &q.Counted)
+		readFlags(in, &q.Failed) && readFlags(in, &q.Counted)
 }
 
 func addToken(b *cryptobyte.Builder, t *Token) {
@@ -220,19 +220,4 @@ func readTime(in *cryptobyte.String, t *time.Time) bool {
 		*t = time.Time{}
 	}
 	return ok
-}
-
-func addBool(b *cryptobyte.Builder, v bool) {
-	var n uint8
-	if v {
-		n = 1
-	}
-	b.AddUint8(n)
-}
-
-func readBool(in *cryptobyte.String, v *bool) bool {
-	var n uint8
-	ok := in.ReadUint8(&n)
-	*v = n == 1
-	return ok && n <= 1
 }
