@@ -176,8 +176,10 @@ func (r *run) visitEnded(visited chan *taken, err error) {
 	}
 	r.stopWaiting()
 	if err == nil {
+		ctx, cancel := r.storageContext()
+		defer cancel()
 		// The reserve for the coming days was left for the next refill.
-		r.spare.need = r.walletNeed()
+		r.spare.need = r.client.refiller(r.home()).Need(ctx)
 		r.empty = r.spare.need.Usable == 0
 		r.useToken(r.spare)
 		return
@@ -194,17 +196,6 @@ func (a *asking) pursue() error {
 		a.client.refiller(a.home()).Failed(ctx)
 	}
 	return err
-}
-
-// walletNeed returns what the wallet lacks, or nothing if it cannot be read.
-func (r *run) walletNeed() wallet.Need {
-	ctx, cancel := r.storageContext()
-	defer cancel()
-	st, err := device.Read(ctx, r.client.opts.Storage)
-	if err != nil {
-		return wallet.Need{}
-	}
-	return wallet.NeedOf(&st.Wallet, r.client.manifest(), r.home())
 }
 
 // stopWaiting ends any visit to the issuers, and keeps the token that it has brought.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -268,4 +270,56 @@ func TestKnownIssueAQuestionThatWaitedForTokensFollowsThem(t *testing.T) {
 		p.answer("q")
 		known.Issue(t, asked.Sub(issued) < time.Second, "the question reached a gateway %v after its account reached an issuer", asked.Sub(issued))
 	})
+}
+
+// The second question takes its first token before the first one's purchase casts doubt on the wallet.
+func TestARestoredFolderFailsNeitherOfTwoQuestionsForTwoRegionsAtOnce(t *testing.T) {
+	// The gateway of the second region holds one refusal until that purchase is over.
+	for _, held := range []int{0, 1, 2, 3} {
+		restore := func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+			dir, backup := t.TempDir(), t.TempDir()
+			in := func(region, dir string) *phone {
+				f.Allowed = []string{region}
+				p := newPhone(t, f, blindlot.MemoryStorage())
+				p.useFolder(t, dir)
+				return p
+			}
+			askEach := func(questions int) {
+				for _, region := range []string{"eu", "us"} {
+					p := in(region, dir)
+					for i := range questions {
+						p.answerIn(region, fmt.Sprint(i))
+					}
+					time.Sleep(5 * time.Minute)
+				}
+			}
+			askEach(1)
+			if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+				t.Fatal(err)
+			}
+			askEach(8)
+
+			eu, us := in("eu", backup), in("us", backup)
+			var messages atomic.Int32
+			bought := make(chan struct{})
+			p.intercept(func(req *http.Request) (*http.Response, error) {
+				if isMessage(req) && slices.Contains(f.Machines(1), req.URL.Host) && int(messages.Add(1)) == held {
+					fabrictest.Heartbeat(req)
+					<-bought
+				}
+				return nil, nil
+			})
+			go func() {
+				defer close(bought)
+				if _, err := eu.ask("one"); err != nil {
+					t.Error(err)
+				}
+			}()
+			_, err := us.ask("the other")
+			if <-bought; err != nil {
+				t.Error(err)
+			}
+		}
+		t.Run(fmt.Sprint(held), func(t *testing.T) { simulateRegions(t, euAndUS, nil, restore) })
+	}
 }

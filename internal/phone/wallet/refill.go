@@ -64,7 +64,8 @@ type Refiller struct {
 	ended     time.Time   // of the first question, or zero
 	timer     *time.Timer // nil unless a refill is scheduled
 	due       time.Time
-	values    context.Context // of the question that scheduled it
+	values    context.Context // of the last question
+	trusting  bool            // that question found tokens that were not doubted
 	closed    bool
 }
 
@@ -260,9 +261,9 @@ func (r *Refiller) Asked(ctx context.Context, need Need) {
 			r.ended = time.Now()
 		})
 	}
+	r.values, r.trusting = context.WithoutCancel(ctx), need.Trusted > 0
 	if need.Any() {
-		r.values = context.WithoutCancel(ctx)
-		if need.Trusted == 0 && need.Usable > 0 {
+		if need.allDoubted() {
 			gap = min(gap, 2*doubtedSpread)
 		}
 		r.schedule(min(time.Duration(need.Trusted+1)*gap/2, maxSpread))

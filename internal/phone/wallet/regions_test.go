@@ -89,6 +89,26 @@ func TestOneRegionsBatchDoesNotHideARestoreFromAnother(t *testing.T) {
 	})
 }
 
+func TestADoubtThatComesDuringAQuestionSendsItToAnIssuerOnce(t *testing.T) {
+	run(t, func(p *phone) {
+		second, visits := restoredWithTwoRegions(p), 0
+		second.Exchange = func(context.Context, Request) error {
+			visits++
+			return problem.Unavailable
+		}
+		second.Asked(p.t.Context(), second.Need(p.t.Context()))
+		if !renews(p.t, p.Refiller) {
+			p.t.Fatal("the first region was not renewed")
+		}
+		for range 3 {
+			renews(p.t, second)
+		}
+		if visits != 1 {
+			p.t.Errorf("refusals sent the phone to the second region's issuers %d times", visits)
+		}
+	})
+}
+
 func TestARestoredWalletIsRenewedInEachRegion(t *testing.T) {
 	run(t, func(p *phone) {
 		second := restoredWithTwoRegions(p)

@@ -16,7 +16,8 @@ const renewEvery = 24 * time.Hour
 // A gateway can refuse any token, and must not choose the times of a phone's refills. So the phone needs a reason
 // of its own to doubt its wallet: the token's key has been replaced, the storage shows a restore, or a question has failed.
 func (r *Refiller) MayRenew(ctx context.Context, refused device.Token) bool {
-	if refused.Doubted {
+	// Another region's purchase may have cast doubt on the wallet since that token was taken.
+	if need := r.Need(ctx); refused.Doubted || need.allDoubted() {
 		return true // Renew buys no more often for that, but waits for a refill that is on its way
 	}
 	known, err := device.ReadRefills(ctx, r.Storage)
@@ -32,14 +33,29 @@ func (r *Refiller) renewedLately(known device.Refills) bool {
 // and takes one of those. The old tokens stay, since only a gateway's word is against them.
 func (r *Refiller) Renew(ctx context.Context) (device.Token, error) { return r.await(ctx, true, true) }
 
-// awaitScheduled makes the refill that Asked has scheduled, at its own time, if every token is doubted. It needs the turn.
+// Need returns what the stored wallet lacks, or nothing if it cannot be read.
+func (r *Refiller) Need(ctx context.Context) Need {
+	st, err := device.Read(ctx, r.Storage)
+	if err != nil {
+		return Need{}
+	}
+	return NeedOf(&st.Wallet, r.Manifest(), r.Home)
+}
+
+// awaitScheduled makes the refill that Asked has scheduled, at its own time, if every token is doubted.
+// If the doubt came after Asked, it first schedules that refill as Asked would have. It needs the turn.
 func (r *Refiller) awaitScheduled(ctx context.Context) {
+	if !r.Need(ctx).allDoubted() {
+		return
+	}
 	r.mu.Lock()
+	if r.trusting {
+		r.trusting = false
+		r.schedule(doubtedSpread)
+	}
 	wait := time.Until(r.due)
 	r.mu.Unlock()
-	st, err := device.Read(ctx, r.Storage)
-	worthIt := err == nil && wait <= doubtedSpread && NeedOf(&st.Wallet, r.Manifest(), r.Home).Trusted == 0
-	if worthIt && sleep.For(ctx, wait) == nil && r.unschedule() != nil {
+	if wait <= doubtedSpread && sleep.For(ctx, wait) == nil && r.unschedule() != nil {
 		_ = r.refillInTurn(ctx, false) // or the question tries a doubted token
 	}
 }

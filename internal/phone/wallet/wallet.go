@@ -155,6 +155,8 @@ type Need struct {
 // Any reports whether a refill would add anything.
 func (n Need) Any() bool { return n.Now > 0 || len(n.Reserve) > 0 }
 
+func (n Need) allDoubted() bool { return n.Usable > 0 && n.Trusted == 0 }
+
 // batchAfter returns the size of a batch for a wallet that has given so many tokens.
 func batchAfter(used uint16, quota token.Quota) int {
 	return min(firstBatch*(1+int(used)/16), maxBatch, quota.Batch())
