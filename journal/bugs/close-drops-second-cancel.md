@@ -6,6 +6,9 @@
 
 **Cause.** The cancel for a second relay started after `Close` had begun, and so nothing waited for it.
 
-**Fix.** It is part of the first cancel's work, for which `Close` waits. One that a timer has started after 500 ms is waited for only as long as the first. Waiting for it by a `sync.Once` hung the tests on a simulated clock.
+**Fix.** It is part of the first cancel's work, for which `Close` waits.
 
-**Test.** Only the finder's script, on real processes. It has no Go test yet.
+**A fault of that fix.** A second cancel that the timer had started after 500 ms was waited for only as long as the first, since waiting by a `sync.Once` hung the tests on a simulated clock.
+So it was still dropped on a link where the first one's failure takes longer than that. Writing the test showed it. A first cancel that fails now waits for the second on a channel.
+
+**Test.** `scenario.TestClosingAClientWaitsForItsSecondCancel`, with round trips of 60 and 600 ms.

@@ -87,14 +87,19 @@ func (r *run) aside(request *call.Request, limit time.Duration, received func(co
 	x := r.client.fetchAside(ctx, request, received)
 	return func() {
 		defer cancel()
-		sendElse := func() {
+		elseDone := make(chan struct{})
+		doubt := time.AfterFunc(elseAfter, func() {
 			if request.Else != nil {
 				r.aside(request.Else, limit, received)()
 			}
-		}
-		doubt := time.AfterFunc(elseAfter, sendElse)
-		if f := x.do(ctx).Fault; doubt.Stop() && f != nil && f.Cause < question.Seat {
-			sendElse()
+			close(elseDone)
+		})
+		f := x.do(ctx).Fault
+		if unsent := doubt.Stop(); f != nil && f.Cause < question.Seat {
+			if unsent {
+				doubt.Reset(0)
+			}
+			<-elseDone
 		}
 	}
 }

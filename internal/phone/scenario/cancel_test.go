@@ -41,3 +41,40 @@ func TestACancelThatOneRelayRefusesGoesThroughAnother(t *testing.T) {
 		}
 	})
 }
+
+// A program may end as soon as Close returns.
+func TestClosingAClientWaitsForItsSecondCancel(t *testing.T) {
+	// The second cancel leaves when the first has failed, or after 500 ms.
+	for _, trip := range []time.Duration{60 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(trip.String(), func(t *testing.T) {
+			simulateFleet(t, 2, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				var freed, stopping, refused atomic.Bool
+				f.Engine = func(ctx context.Context, _ *fabrictest.Question, write fabrictest.Writer) error {
+					defer freed.Store(true)
+					return errors.Join(write("a"), sleep.For(ctx, time.Hour))
+				}
+				f.Intercept = func(req *http.Request) (*http.Response, error) {
+					if !stopping.Load() || !strings.HasPrefix(req.URL.Host, "relay") {
+						return nil, nil
+					}
+					first := !refused.Swap(true)
+					if time.Sleep(trip); first {
+						return refuseConnection(req)
+					}
+					return nil, nil
+				}
+				stream, err := p.Stream(t.Context(), []byte("q"))
+				if err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(5 * time.Minute) // Close would wait for a refill too.
+				stopping.Store(true)
+				stream.Close()
+				p.Close()
+				if p.settle(); !refused.Load() || !freed.Load() {
+					t.Errorf("the first cancel was refused: %v, and the node was free: %v", refused.Load(), freed.Load())
+				}
+			})
+		})
+	}
+}
