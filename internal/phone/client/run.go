@@ -18,6 +18,9 @@ type run struct {
 	client *Client
 	ctx    context.Context
 	call   *call.Call
+	began  time.Time
+	// inStorage is how long its updates have taken.
+	inStorage time.Duration
 
 	reports chan posted
 	woken   chan struct{}
@@ -45,7 +48,7 @@ func Attended(ctx context.Context) context.Context {
 // newRun returns a run that has yet to be given its call.
 func (c *Client) newRun(ctx context.Context) *run {
 	return &run{
-		network: &c.network, client: c, ctx: ctx,
+		network: &c.network, client: c, ctx: ctx, began: time.Now(),
 		reports: make(chan posted, 8), woken: make(chan struct{}, 1), open: map[question.ID]context.CancelFunc{},
 	}
 }
@@ -147,7 +150,7 @@ func (r *run) dropAll() {
 	r.stopWaiting()
 }
 
-// slowStorage is how long the storage must have held up a call that runs out of time, to be named as the cause.
+// slowStorage is the least for which the storage must have held up a call that runs out of time, to be named as the cause.
 const slowStorage = time.Second
 
 // storageContext bounds a wait for the storage by the call's limit. The call keeps that, and does not run meanwhile.
@@ -173,9 +176,9 @@ func (r *run) update(u *call.Update) error {
 		}
 		return err
 	})
-	switch {
-	case err != nil && r.ctx.Err() != nil && time.Since(began) < slowStorage:
-		err = r.call.Reason() // The call merely ran out of time here.
+	switch r.inStorage += time.Since(began); {
+	case err != nil && ctx.Err() != nil && r.inStorage < max(slowStorage, time.Since(r.began)/2):
+		err = r.call.Reason() // The call ran out of time here, but spent most of it elsewhere.
 	case err != nil:
 		err = call.StorageError(err)
 	case spare != nil:

@@ -279,3 +279,39 @@ func TestABatchOnASlowLinkIsBoughtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestACallThatRunsOutOfTimeInTheStorageNamesWhatTookMostOfIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		failing, lockTime time.Duration
+		want              blindlot.Code
+	}{
+		"servers that fail for 26 s": {26 * time.Second, 5 * time.Second, blindlot.Unavailable},
+		"servers that fail for 2 s":  {2 * time.Second, 40 * time.Second, blindlot.StorageFailed},
+		"a storage that is slow":     {0, 14 * time.Second, blindlot.StorageFailed},
+	} {
+		for _, limit := range []time.Duration{0, 30 * time.Second} {
+			t.Run(fmt.Sprint(name, ", deadline ", limit), func(t *testing.T) {
+				simulate(t, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+					storage, mended := p.troubleStorage(), time.Now().Add(c.failing)
+					p.intercept(func(*http.Request) (*http.Response, error) {
+						if time.Now().Before(mended) {
+							return fabrictest.Problem(problem.Unavailable), nil
+						}
+						storage.lockTime.Store(int64(c.lockTime))
+						return nil, nil
+					})
+					ctx, cancel := context.WithTimeout(t.Context(), limit)
+					defer cancel()
+					if limit == 0 {
+						ctx = t.Context()
+					}
+					if _, err := p.Ask(ctx, []byte("q")); blindlot.CodeOf(err) != c.want {
+						t.Errorf("got %v", err)
+					}
+					storage.lockTime.Store(0)
+					time.Sleep(3 * time.Minute)
+				})
+			})
+		}
+	}
+}
