@@ -273,3 +273,22 @@ func TestAChatIsRejectedOnlyByAServerThatStillOnlyEmbeds(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueAServerThatFailsEveryChatPassesForOneThatOnlyEmbeds(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
+		s := newStandIn(t)
+		s.sick.Store(true)
+		s.answer = func(w http.ResponseWriter, r *http.Request, _ string) {
+			if r.URL.Path == chat.Path {
+				http.Error(w, "out of memory", http.StatusInternalServerError)
+			} else {
+				io.WriteString(w, `{"data":[{"embedding":[1]}]}`)
+			}
+		}
+		e, err := connect(t.Context(), &launch.Model{}, 0, s.dial)
+		if err == nil {
+			_, err = put(t, e, askPath, "q")
+		}
+		known.Issue(t, errors.Is(err, problem.Rejected), "a sound question got %v", err)
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	phonewallet "larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -249,26 +250,38 @@ func TestKnownIssueAPhoneThatNamesNoReserveGetsNoneAfterAFullDay(t *testing.T) {
 	t.Skip("expected to fail: the reserve is a day short")
 }
 
+// leftAfterARepeat has two issuers in turn sign one request for 32 tokens and crash. It returns what is left of the quota.
+func (f *fleet) leftAfterARepeat() (left int) {
+	request := must(token.NewRequest(dailyKeys()[f.latest().Token.Epoch].Public(), 32))
+	for i := range 2 {
+		s := f.issuers[i]
+		o := must(s.resolveNow(must(issuing.ParseRuns(request.Body(), true))))
+		o.who, o.counts = ada, true
+		if _, _, err := s.sign(f.t.Context(), o); err != nil {
+			f.t.Fatal(err)
+		}
+		synctest.Wait()
+		s.quota = newQuota(f, 256) // it crashes, and its reply is lost
+	}
+	for n := 1; n > 0; left += n {
+		n, _ = f.issuers[2].quota.takeFor(f.t.Context(), must(quotaEpoch(f.latest(), f.witnessed())), ada, slotSize)
+	}
+	return left
+}
+
 func TestARepeatIsFreeAfterTheIssuerThatSignedItHasGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFleet(t, 256)
-		request := must(token.NewRequest(dailyKeys()[f.latest().Token.Epoch].Public(), 32))
-		for i := range 2 {
-			s := f.issuers[i]
-			o := must(s.resolveNow(must(issuing.ParseRuns(request.Body(), true))))
-			o.who, o.counts = ada, true
-			if _, _, err := s.sign(t.Context(), o); err != nil {
-				t.Fatal(err)
-			}
-			synctest.Wait()
-			s.quota = newQuota(f, 256) // it crashes, and its reply is lost
-		}
-		left := 0
-		for n := 1; n > 0; left += n {
-			n, _ = f.issuers[2].quota.takeFor(t.Context(), must(quotaEpoch(f.latest(), f.witnessed())), ada, slotSize)
-		}
-		if left != 256-32 {
+		if left := newFleet(t, 256).leftAfterARepeat(); left != 256-32 {
 			t.Errorf("one batch of 32 left %d tokens of 256", left)
 		}
+	})
+}
+
+func TestKnownIssueARepeatIsChargedIfNoPeerHeardThatItWasSigned(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
+		f := newFleet(t, 256)
+		f.peersCut = true
+		left := f.leftAfterARepeat()
+		known.Issue(t, left == 256-2*32, "one batch of 32 left %d tokens of 256", left)
 	})
 }

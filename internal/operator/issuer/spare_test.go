@@ -226,3 +226,17 @@ func TestKnownIssueACrashCostsTheBatchOfARequestThatIsUnderWay(t *testing.T) {
 		known.Issue(t, lost >= slotSize, "the crash cost %d tokens", lost)
 	})
 }
+
+// The rest of a slot is only in the issuer's memory until a planned stop.
+func TestKnownIssueACrashCostsAnAccountItsCredit(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
+		l, dir := new(memoryLedger), t.TempDir()
+		q, crash := runOn(t, l, dir)
+		signed := must(q.takeFor(t.Context(), someDay, ada, 1))
+		time.Sleep(time.Minute)
+		crash()
+		q, _ = runOn(t, l, dir)
+		lost := 256 - signed - drain(t, slots, q)
+		known.Issue(t, lost > 0, "a crash a minute after the last request cost %d tokens", lost)
+	})
+}

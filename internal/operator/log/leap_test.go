@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 func TestOnlyALeapThatBothClocksShowIsExcluded(t *testing.T) {
@@ -76,6 +78,19 @@ func waitsOutALeap(t *testing.T, leap time.Duration) {
 	c.ahead.Store(0)
 	adding.Wait()
 	c.audit(0, 1, 2)
+}
+
+// The replicas' own clocks are right throughout.
+func TestKnownIssueALogThatRestartsFollowsALeapOfTheWitnessesClocks(t *testing.T) {
+	c, _ := startWithKeepers(t)
+	c.add(1)
+	c.stop(0, 1, 2)
+	c.ahead.Store(int64(72 * time.Hour))
+	c.start(0, 1, 2)
+	c.add(1)
+	term, _ := c.lead()
+	ahead := time.Until(term.Witnessed())
+	known.Issue(t, ahead > 24*time.Hour, "the App, which rotates keys, is told a time that is %v ahead", ahead)
 }
 
 // The replicas' clocks are an hour slow, and the witnesses' show that the log was down for another.

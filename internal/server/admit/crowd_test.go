@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
@@ -331,5 +332,14 @@ func TestRelaysThatFallBehindInADeepOverloadCatchUp(t *testing.T) {
 		if last := count(fates, 15*s, 17*s); last.refusedLate > 0 || last.goodput < 0.4 {
 			t.Errorf("%+v", last)
 		}
+	})
+}
+
+// A surge begins while the relays stall.
+func TestKnownIssueQuestionsFromTheOnsetOfASurgeAreRefusedLate(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
+		const s = time.Second
+		onset := count(play(usual, stage{load: 6, length: 5 * s, stall: 2 * s}), 5*s, 10*s)
+		known.Issue(t, onset.refusedLate > onset.refused/100, "%d of %d refusals took over 2 s", onset.refusedLate, onset.refused)
 	})
 }

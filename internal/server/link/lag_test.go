@@ -3,6 +3,8 @@ package link
 import (
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // Of twelve peers, four answer a survey and seven die. The last is heard all the time, and never answers its ping.
@@ -37,12 +39,12 @@ func TestOnePeerCannotKeepASurveyOpen(t *testing.T) {
 	}
 }
 
-// Eleven of twelve peers die. The last is heard all the time and withholds its pong, as all would behind a queue.
-func TestOnePeerCannotPutOffTheNewsOfADeadMajority(t *testing.T) {
+// Of twelve peers, some are heard all the time and withhold their pongs, as all would behind a queue. The others die.
+func extraTimeForTheDead(withholding int) time.Duration {
 	const tick = 50 * time.Millisecond
 	links := map[*Link]*silence{}
 	for i := range 12 {
-		links[new(Link)] = &silence{lives: i == 0}
+		links[new(Link)] = &silence{lives: i < withholding}
 	}
 	var unsent Batch
 	var m lagMeter
@@ -50,7 +52,17 @@ func TestOnePeerCannotPutOffTheNewsOfADeadMajority(t *testing.T) {
 	for range time.Second / tick {
 		m.tick(&unsent, links, tick, false)
 	}
-	if _, more := m.allowances(); more > 0 {
+	_, more := m.allowances()
+	return more
+}
+
+func TestOnePeerCannotPutOffTheNewsOfADeadMajority(t *testing.T) {
+	if more := extraTimeForTheDead(1); more > 0 {
 		t.Errorf("dead peers get %v more", more)
 	}
+}
+
+func TestKnownIssueTwoPeersPutOffTheNewsOfADeadMajority(t *testing.T) {
+	more := extraTimeForTheDead(2)
+	known.Issue(t, more > 0, "dead peers get %v more", more)
 }

@@ -17,12 +17,12 @@ import (
 )
 
 // impersonate puts a server in place of seat 0's node, which serves each gateway's link until stop is called.
-func (w *bed) impersonate(serve func(*link.Link)) (stop func()) {
+func (w *bed) impersonate(opts link.Options, serve func(*link.Link)) (stop func()) {
 	w.Node(0).Crash()
 	hostile := w.Net.Start(w.Node(0).Name)
 	ctx := machine.With(context.Background(), hostile)
 	config := link.ServerConfig(w.Identity(mtls.Node, mtls.NodeName(0)).ServerConfig())
-	go sock.Serve(ctx, must(sock.Listen(ctx, w.Node(0).Addr())), config, func(c *tls.Conn) { serve(link.New(c, link.Options{})) })
+	go sock.Serve(ctx, must(sock.Listen(ctx, w.Node(0).Addr())), config, func(c *tls.Conn) { serve(link.New(c, opts)) })
 	return hostile.Crash
 }
 
@@ -32,7 +32,7 @@ func TestNoSizeOfABundleShowsItsSeat(t *testing.T) {
 			simulateCell(t, 0, func(c *cell) {
 				askers := c.askers()[:40]
 				c.restartNode() // Every question now gets a bundle, since its key is stale.
-				defer c.impersonate(func(l *link.Link) {
+				defer c.impersonate(link.Options{}, func(l *link.Link) {
 					l.Notify(nil, nodestate.State{Serving: true, Bundle: make([]byte, size)}.Append(nil))
 					_ = l.Run()
 				})()

@@ -98,7 +98,7 @@ func TestANodeTunnelsOnlyGatewaysAndOnlyToItsSeatsFormerNodes(t *testing.T) {
 func TestASeatThatVacatesOnEveryLinkHasFewLinksAndNoSayInTheLag(t *testing.T) {
 	new(bed).play(t, world.Config{Seats: 4}, func(w *bed) {
 		var links atomic.Int32
-		defer w.impersonate(func(l *link.Link) {
+		defer w.impersonate(link.Options{}, func(l *link.Link) {
 			links.Add(1)
 			defer links.Add(-1)
 			l.Notify(nil, nodestate.State{Vacated: true}.Append(nil))
