@@ -11,4 +11,4 @@ That held under a schema, in JSON mode and in calls, and with trained SmolLM2 to
 
 **Tests.** `model.TestLlamaLetsAModelWriteEachValidValueUnchanged`, `TestLlamaLetsAModelMeetAnyMixOfKeywords`, `TestANumberThatLlamasOwnGrammarMayHaveCutFailsTheCall` and `TestAGrammarLeavesAModelItsReasoning`.
 
-**What is left.** In calls that only the server can read, its grammar forbids the escape `\/`. `model.TestKnownIssueLlamasOwnGrammarForbidsAnEscapedSlash` is expected to fail.
+**What is left.** In calls that only the server can read, its grammar forbade the escape `\/`. That is [now fixed in part](server-read-calls-alter-answers.md).

@@ -1,0 +1,105 @@
+# Each open bug and its test
+
+The [README](../README.md#known-issues) lists the open bugs, and [a page](../docs/known-issues.md) the limits that no fix can remove. They were one list, in which a reader could not tell what is worth waiting for.
+
+A fault counts as a limit only if removing it would break a promise, or it lies in a program that we cannot change. A failed attempt, or a fix that we chose not to build, leaves it a bug.
+A fault that breaks a promise stays in the README even with a proof, as the unnamed chats do. A model did the sorting, from the journal's arguments, and no second reader has checked it.
+
+Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script is in `e2e/known/testdata`.
+
+## Open bugs, in the README's order
+
+| Bug | Expected to fail | Why it is open |
+|---|---|---|
+| An old gateway spends again on a replaced quorum | `ledger.AGatewayOfTheLastReleaseSpendsAgainOnAReplacedQuorum` | [Attempt](lost-data-that-stays.md#the-ledger) |
+| A restart hides old disks from an old gateway, or all three from any | **None** | [Known by reading](bugs/restart-hides-two-old-disks.md) |
+| Replaced old log machines fork the log | **None** | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
+| A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
+| A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and a choice](lost-data-that-stays.md#the-ledger) |
+| The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted` | [The cost of a fix](bugs/restart-hides-two-old-disks.md) |
+| One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore` | [Attempt](bugs/shard-voided-once-more.md) |
+| An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay` | [Credit](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
+| A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
+| Three copies, and a cut upload | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter64KiBCostsItsToken` | [Choices](lost-data-that-stays.md#tokens-and-quota) |
+| A lagging deputy charges the reserve | **None** | [Known by reading](fresh-checkpoints.md) |
+| Releases' names | `controller.ARestoreForgetsTheNamesOfReleases` | [Choice](lost-data-that-stays.md#the-log) |
+| llama.cpp alters answers, and forbids values | `model.LlamaAltersAnswersWhoseCallsOnlyItCanRead` | [Attempts](bugs/server-read-calls-alter-answers.md) |
+| No further properties | `schema.AnObjectGetsNoFurtherPropertyUnlessItSaysSo` | [Attempt](bugs/open-object-never-ends.md) |
+| `--reasoning-format none` | **None** | Not tried |
+| An old `runTools` | "a failure in a later round of runTools throws" in `interop/npm/cuts.test.js` | [The rest of a fix](sdks-that-lose-errors.md) |
+| An old leader forgets a restore | `plan.ALeaderOfTheLastReleaseForgetsARestore` | It ends with the upgrade |
+| A token past a call's mark | Script `token-past-trigger` | [Not tried](bugs/token-past-trigger-crashes-server.md) |
+| Marks around every answer | Script `wrapped-answer` | [Attempt](bugs/wrapped-answer-takes-no-schema.md) |
+| Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
+| A browser loses two relays | **None.** It needs a real browser's limit on connections | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
+| A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
+| A server fails long prompts | `model.AServerThatNeverReadALongPromptKeepsItsSeat` | [Three options](bugs/long-prompts-keep-seat.md) |
+| A server fails every chat, and embeds | `model.AServerThatFailsEveryChatPassesForOneThatOnlyEmbeds` | The node ends once a chat is answered, and no more was tried |
+| zod's four strings | `schema.FourOfZodsStringsAreRefused` | Not tried |
+| A seat breaks off openings | `draw.ASeatThatBreaksOffUnnamedOpeningsKeepsWhicheverGoesOn`, `scenario.AVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings` | [Proof and attempts](unnamed-chats.md) |
+| A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
+| Chats that are alike | `scenario.ChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats`, `scenario.AnUnnamedChatEndsTheRetryTieOfAnIdenticalOne`, `scenario.AWindowWithAChangingSystemMessageDrawsAgain` | [Proofs, and one attempt](unnamed-chats.md#the-smaller-cases) |
+| An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
+| GPUs' reference values | **None.** The product has no such values to compare | Not built |
+| A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [The rest of a fix](strides.md#a-margin-for-each-answer) |
+| A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |
+| vLLM's last grammar | `model.VLLMKnowsAnotherChatsTools` | [The rest of a fix](bugs/vllm-keeps-the-last-schema.md) |
+| The relays' old backup | `provision.TheRelaysOldBackupLetsARemovedRelayReachTheOthers` | [The rest of a fix](bugs/old-backup-passes-in-silence.md) |
+| An empty key set | `account.AnEmptySetWithdrawsNoKey` | [Choice](bugs/stale-key-set-outlives-a-failed-write.md) |
+| A button is refused | `scenario.AnUnnamedButtonThatIsStoppedNowAndThenIsRefused`, `scenario.AnUnnamedButtonThatKeepsFailingIsRefusedForADay` | [Four options](bugs/stops-use-up-redraws.md) |
+| A repeated second turn | `scenario.AnUnnamedChatThatRetriedItsOpeningPaysToRepeatItsSecondTurn` | [Unnamed chats](unnamed-chats.md) |
+| Two regions of three fail | `simulation.AChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer` | [The simulation](phone-simulation.md) |
+| Two regions' silent issuers | `simulation.AChatRunsOutOfTimeAtTwoRegionsSilentIssuers` | [Not traced](bugs/rare-strandings.md) |
+| Two regions after a restore | **None** | [Not tried](bugs/restore-fails-second-region.md) |
+| The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [The rest of a fix](bugs/instant-of-a-pools-death.md) |
+| Dead nodes while the log is down | **None** | [The rest of a fix](bugs/live-relays-lure-phones-back.md) |
+| A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open) |
+| A wrapped clone of the transport | `scenario.AWrappedCloneOfTheTransportMissesANewAuthority` | [No safe way found](bugs/own-transport-misses-new-authority.md) |
+| Vite 7 and a hoisted package | **None** | [The rest of a fix](bugs/vite-7-dev-loses-worker.md) |
+| A nearly full relay | **None.** See below | [Not traced](relay-tail.md#one-core-in-a-surge) |
+| Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `admit.QuestionsFromTheOnsetOfASurgeAreRefusedLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt` | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
+| One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |
+| Hundreds of addresses | `admit.HundredsOfAddressesKeepNewQuestionsOut` | The same |
+| Forged parts or cancels | `held.AFloodOfForgedCancelsPutsOutATrueOne` | [The rest of a fix](bugs/floods-starve-parts-and-cancels.md) |
+| A route of over 600 ms | `gateway.ARouteOfOver600msIsTakenForAQueue` | [The rest of a fix](bugs/longer-route-to-gateways-throttles-relays.md) |
+| A chat keeps its slot | `model.AChatThatIsNotStreamedOutlastsItsPhone` | [Attempts](bugs/unstreamed-chat-keeps-slot.md) |
+| A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
+| 10,000 platforms | **None** | [Not fixed](standby-connections.md) |
+| A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
+| The PROXY protocol | **None** | Not tried |
+| Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
+| A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
+
+**A nearly full relay.** Only `experiments/relay/saturate.py` has shown it, on a quiet machine with many cores, in one run of three just under the capacity.
+We looked for it again in the model of `admit/crowd_test.go`, at 0.85 to 1.3 times the capacity, with and without a stall of 2 s. No 3 s had a goodput under 0.78, and nothing was refused up to 1.1 times.
+A first reading took the stall's own 2 s for a lasting loss. The test that was written on that reading did not show one, and was dropped. The model does show the late refusals of a surge.
+
+## Limits
+
+| Limit | Why no fix can remove it | Shown by |
+|---|---|---|
+| A full node, a changed sender, a pool with many dead seats | A blind draw cannot avoid a slow node, and a free or further redraw would let servers steer. A sender under a new key sends what a stranger with a right guess does | |
+| A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, script `zone-cut-without-log` |
+| Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |
+| A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken` |
+| A lost history's second token | [The call would fail instead](later-turns.md) | |
+| A restored `Storage` | [It looks like a gateway that lies](bugs/own-storage-can-be-sent-to-issuer.md) | `scenario.ARestoreOfEveryRecordRefillsTheBudget` |
+| A quota that ends while an issuer is down | [That issuer may hold credit](bugs/doubt-was-quota-exceeded.md) | |
+| SDKs that end quietly, llama.cpp's caches, stock nginx | [Other programs](sdks-that-lose-errors.md) | `interop.NginxShowsAGatewayThePhonesTreeSize` |
+| A release that writes garbage, slow questions | Only its author knows a right answer, and [a slowed server looks sick](bugs/test-ends-an-answer.md) | |
+| `touch` | [It looks like a write that was undone](bugs/touch-hides-a-mapped-write.md) | |
+| One model server with no room for a second | Its answers must finish first, or break | |
+| A restart while one of three is dead | [It looks like a return on an old disk](bugs/restart-while-one-is-dead.md) | `sim.ARestartWhileOneReplicaIsDeadStopsTheShard`, script `log-restart-with-one-down` |
+| Dead seats that one gateway claims to reach | [It may be the only one that is not cut off](bugs/deaf-leader-closes-sound-region.md) | |
+| Two restarts without witnesses | [They look like two old disks](fresh-checkpoints.md) | `log.TwoRestartsWithoutWitnessesLeaveASoundLogUnready` |
+| A void in a key's first hour | Phones refuse a short-lived key, which could mark them | |
+| Two zones | [The smaller cannot tell a power cut from old disks](bugs/spenders-in-two-zones.md) | `ledger.TheSmallerOfTwoZonesCannotRestartTheLedger` |
+| Chats pay after `seat out` | A free move on the operator's word would let it steer | `scenario.AChatPaysToLeaveASeatThatIsHeldOut`, `plan.ARolloutAddsToTheLoadOfSmallNodesThatAreTooFull` |
+| Lost data | [The proofs](lost-data-that-stays.md) | Named there |
+| A platform that is cut off | [It looks like a log that is down](bugs/cut-off-platform-starts-revoked-release.md) | `platform.ACutOffPlatformStartsAReleaseThatWasJustRevoked` |
+| `--fleet-down` | There is nothing to compare with | |
+| Earlier releases | Their programs are out of our hands. For heartbeats there is [a proof](bugs/heartbeats-show-the-release.md) | `issuer.APhoneThatNamesNoReserveGetsNoneAfterAFullDay`, `gateway.ARelayTellsAnOldNodeByItsHeartbeats` |
+| Users who count as one sender | They send the same bytes | `scenario.TheSeatConfirmsAGuessByAUserWithOnlyAnotherCacheKey` |
+| A question that waited for tokens | [It cannot leave sooner](bugs/timing-ties-an-account.md) | `scenario.AQuestionThatWaitedForTokensFollowsThem` |
+
+The threat model states the other limits that have such a test, so the page no longer repeats them: a stolen log key, a burst at the floor, a seat moved to a later release, a copy of a device's storage, the proxy's port, and the answers that end with a node.
