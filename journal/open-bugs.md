@@ -17,6 +17,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
 | A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and a choice](lost-data-that-stays.md#the-ledger) |
 | The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted` | [The cost of a fix](bugs/restart-hides-two-old-disks.md) |
+| A witness outvotes kept entries | **None** | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
 | One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore` | [Attempt](bugs/shard-voided-once-more.md) |
 | An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay` | [Credit](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
 | A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
@@ -25,32 +26,35 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Releases' names | `controller.ARestoreForgetsTheNamesOfReleases` | [Choice](lost-data-that-stays.md#the-log) |
 | llama.cpp alters answers, and forbids values | `model.LlamaAltersAnswersWhoseCallsOnlyItCanRead` | [Attempts](bugs/server-read-calls-alter-answers.md) |
 | No further properties | `schema.AnObjectGetsNoFurtherPropertyUnlessItSaysSo` | [Attempt](bugs/open-object-never-ends.md) |
-| `--reasoning-format none` | **None** | Not tried |
+| `--reasoning-format none` | **None** | [The rest of a fix](bugs/schema-stops-unparted-reasoning.md) |
 | An old `runTools` | "a failure in a later round of runTools throws" in `interop/npm/cuts.test.js` | [The rest of a fix](sdks-that-lose-errors.md) |
+| A further hop of HTTP/1.0 | `proxy.AFurtherHopOfHTTP10PassesACutAnswerForWhole` | [The proxy cannot see it](streams-over-http-1.0.md) |
 | An old leader forgets a restore | `plan.ALeaderOfTheLastReleaseForgetsARestore` | It ends with the upgrade |
 | A token past a call's mark | Script `token-past-trigger` | [Not tried](bugs/token-past-trigger-crashes-server.md) |
-| Marks around every answer | Script `wrapped-answer` | [Attempt](bugs/wrapped-answer-takes-no-schema.md) |
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | **None.** It needs a real browser's limit on connections | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
+| Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | A server fails long prompts | `model.AServerThatNeverReadALongPromptKeepsItsSeat` | [Three options](bugs/long-prompts-keep-seat.md) |
 | A server fails every chat, and embeds | `model.AServerThatFailsEveryChatPassesForOneThatOnlyEmbeds` | The node ends once a chat is answered, and no more was tried |
 | zod's four strings | `schema.FourOfZodsStringsAreRefused` | Not tried |
+| Two kinds of media | `photo.AnMP3InFreeFormatIsRefused`, `photo.ABitmapThatWrapsAPNGIsRefused` | [The rest of a fix](bugs/odd-media-files.md) |
 | A seat breaks off openings | `draw.ASeatThatBreaksOffUnnamedOpeningsKeepsWhicheverGoesOn`, `scenario.AVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings` | [Proof and attempts](unnamed-chats.md) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
 | Chats that are alike | `scenario.ChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats`, `scenario.AnUnnamedChatEndsTheRetryTieOfAnIdenticalOne`, `scenario.AWindowWithAChangingSystemMessageDrawsAgain` | [Proofs, and one attempt](unnamed-chats.md#the-smaller-cases) |
 | An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
 | GPUs' reference values | **None.** The product has no such values to compare | Not built |
-| A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [The rest of a fix](strides.md#a-margin-for-each-answer) |
+| A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |
+| An upload to a dead seat | **None.** It is a bias of 55 in 100 on real sockets, and no test is timed | [The rest of a fix](gateway-loops.md) |
 | vLLM's last grammar | `model.VLLMKnowsAnotherChatsTools` | [The rest of a fix](bugs/vllm-keeps-the-last-schema.md) |
 | The relays' old backup | `provision.TheRelaysOldBackupLetsARemovedRelayReachTheOthers` | [The rest of a fix](bugs/old-backup-passes-in-silence.md) |
 | An empty key set | `account.AnEmptySetWithdrawsNoKey` | [Choice](bugs/stale-key-set-outlives-a-failed-write.md) |
+| Keys on a failing disk | **None** | The rest of [two](bugs/stale-key-set-outlives-a-failed-write.md) [fixes](bugs/hung-disk-keeps-gateway-from-keys.md) |
 | A button is refused | `scenario.AnUnnamedButtonThatIsStoppedNowAndThenIsRefused`, `scenario.AnUnnamedButtonThatKeepsFailingIsRefusedForADay` | [Four options](bugs/stops-use-up-redraws.md) |
 | A repeated second turn | `scenario.AnUnnamedChatThatRetriedItsOpeningPaysToRepeatItsSecondTurn` | [Unnamed chats](unnamed-chats.md) |
 | Two regions of three fail | `simulation.AChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer` | [The simulation](phone-simulation.md) |
 | Two regions' silent issuers | `simulation.AChatRunsOutOfTimeAtTwoRegionsSilentIssuers` | [Not traced](bugs/rare-strandings.md) |
-| Two regions after a restore | **None** | [Not tried](bugs/restore-fails-second-region.md) |
 | The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [The rest of a fix](bugs/instant-of-a-pools-death.md) |
 | Dead nodes while the log is down | **None** | [The rest of a fix](bugs/live-relays-lure-phones-back.md) |
 | A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open) |
@@ -69,6 +73,8 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | The PROXY protocol | **None** | Not tried |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
+| A short `drain` | **None** | [Attempt](bugs/short-drain-costs-redraws.md) |
+| A launch ends in mid-load | **None** | [Choice](large-seats.md) |
 
 **A nearly full relay.** Only `experiments/relay/saturate.py` has shown it, on a quiet machine with many cores, in one run of three just under the capacity.
 We looked for it again in the model of `admit/crowd_test.go`, at 0.85 to 1.3 times the capacity, with and without a stall of 2 s. No 3 s had a goodput under 0.78, and nothing was refused up to 1.1 times.

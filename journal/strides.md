@@ -102,6 +102,9 @@ With real programs on four shared cores, `experiments/cpu/cuts.py peak:120:4:15`
 
 Two tests held the old delays, one of them the very step that a relay saw. They now hold the new ones as exactly.
 
+**Why no margin hides every delay.** A gateway can send a relay only chunks that the node has sealed. If it holds each for a time w, a node that pauses for longer than w leaves it nothing to send for that node's answers, while it has for the others.
+To stop the others too would let one slow node stall the fleet, and to hold whole answers would end streaming. Filler from the gateway would hide the gap, but released phones refuse it. So this is a proof only for today's format of an answer.
+
 Two things were overlooked at first:
 
 - The margin could stretch the silence before a first heartbeat to 310 ms. No wait now goes beyond 300 ms of silence.

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -91,6 +94,36 @@ func TestAProxyThatDiesInMidAnswerPassesNothingForWhole(t *testing.T) {
 			t.Errorf("%d bytes passed for the whole answer", n)
 		}
 	})
+}
+
+// A gateway of the app's calls the proxy over HTTP/1.1, and is itself called over HTTP/1.0.
+func TestKnownIssueAFurtherHopOfHTTP10PassesACutAnswerForWhole(t *testing.T) {
+	passes := func(version string) bool {
+		var server *http.Server
+		begun := make(chan struct{})
+		die := readerFunc(func([]byte) (int, error) { <-begun; server.Close(); return 0, context.Canceled })
+		server = NewServer(Handler(&canned{contentType: chat.StreamType, body: func() io.Reader {
+			return io.MultiReader(strings.NewReader(oneEvent), die)
+		}}, Options{Key: key}))
+		inner, _, err := Listen(t.Context(), "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		go server.Serve(inner)
+		hop := &http.Server{Handler: httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: inner.Addr().String()})}
+		defer hop.Close()
+		outer, conn := dial(t, "tcp", "POST "+chat.Path+" "+version)
+		go hop.Serve(outer)
+		from := bufio.NewReader(conn)
+		from.Peek(1)
+		close(begun)
+		whole, _ := passesForWhole(from)
+		return whole
+	}
+	if passes("HTTP/1.1") {
+		t.Fatal("the cut did not show over HTTP/1.1 either")
+	}
+	known.Issue(t, passes("HTTP/1.0"), "the first event passes for the whole answer")
 }
 
 func TestAStoppedProxyPassesNothingForWholeToASlowReader(t *testing.T) {

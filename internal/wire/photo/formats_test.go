@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 var bitmap = "BM" + le32(58) + le32(0) + le32(54) + le32(40) + le32(1) + le32(1) + "\x01\x00\x18\x00" + strings.Repeat("\x00", 24) + "\xff\xff\xff\x00"
@@ -98,6 +100,15 @@ func TestABitmapLosesWhatFollowsItsPicture(t *testing.T) {
 	if p, err := Clean([]byte(bitmap + "SECRET")); err != nil || string(p.Data) != bitmap {
 		t.Errorf("a bitmap became %q, %v", p.Data, err)
 	}
+}
+
+func TestKnownIssueABitmapThatWrapsAPNGIsRefused(t *testing.T) {
+	const isPNG = 5
+	png := load(t, "png")
+	width, height := int(binary.BigEndian.Uint32(png[16:])), int(binary.BigEndian.Uint32(png[20:]))
+	_, err := Clean([]byte("BM" + le32(54+len(png)) + le32(0) + le32(54) + le32(40) + le32(width) + le32(height) +
+		"\x01\x00\x00\x00" + le32(isPNG) + le32(len(png)) + strings.Repeat("\x00", 16) + string(png)))
+	known.Issue(t, err != nil, "got %v", err)
 }
 
 func TestATIFFLosesItsPreviews(t *testing.T) {

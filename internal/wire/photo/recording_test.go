@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // frames returns so many MP3 frames of one sample rate and of random bit rates, whose sizes are worked out afresh here.
@@ -94,6 +96,19 @@ func TestTheCountOfAJoinedMP3CoversAllItsFrames(t *testing.T) {
 			t.Errorf("%d bytes became %.50q, %v", len(c[0]), got, err)
 		}
 	}
+}
+
+// The two files differ only in their frames' index of the bit rate, where 0 stands for the free format.
+func TestKnownIssueAnMP3InFreeFormatIsRefused(t *testing.T) {
+	clean := func(header string) error {
+		_, _, err := CleanRecording(bytes.Repeat(append([]byte(header), make([]byte, 417-len(header))...), 10))
+		return err
+	}
+	if err := clean("\xff\xfb\x90\x00"); err != nil {
+		t.Fatal(err)
+	}
+	err := clean("\xff\xfb\x00\x00")
+	known.Issue(t, err != nil, "got %v", err)
 }
 
 func TestAWAVKeepsAllItsSoundOrIsRefused(t *testing.T) {
