@@ -141,6 +141,7 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		return AskAgain
 	case req.Step == Announce:
 		r.runs[from], p.source = reply.Run, r.sourceIn(from, reply)
+		r.noteOldPeers()
 		for _, size := range reply.Sizes {
 			if int(size.Held) > 2*r.Held(size.Epoch) {
 				r.set(size.Epoch).Reserve(int(size.Held))
@@ -186,8 +187,12 @@ func (p *peer) trail(reply *Reply, lag int) Progress {
 
 func (r *Replica) merge(f Facts) {
 	r.Follow(f.Floors, f.Open)
-	if raise(r, &r.state.VoidBelow, f.VoidBelow) && r.voting {
-		raise(r, &r.state.Marks[r.config.Index], r.leastMark()+1)
+	if raise(r, &r.state.VoidBelow, f.VoidBelow) {
+		r.forgetOldPeers() // what they lost is void
+		if r.voting {
+			r.known = max(r.known, r.leastMark())
+			raise(r, &r.state.Marks[r.config.Index], r.leastMark()+1)
+		}
 	}
 	for i := range r.config.Shape.Replicas() {
 		r.learn(i, f.Machines[i])
@@ -301,6 +306,7 @@ func (r *Replica) startVoting() {
 		*mark += refillLeap
 	}
 	r.state.Damaged, r.voting, r.ended = false, true, nil
+	r.forgetOldPeers()
 	if r.together {
 		*r.lastTogether() = r.number
 	}

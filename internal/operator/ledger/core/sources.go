@@ -77,9 +77,28 @@ func (r *Replica) madeGood(seen Showing) bool {
 			continue
 		}
 		since := r.voting && source.By == r.number || seen.Number != 0 && seen.Number < source.By
-		if s := seen.Shard[i]; since && (s.Mark <= source.Mark || s.Run == source.Run || s.Run == r.runs[i] || slices.Contains(r.ended, s.Run)) {
+		if since && !r.sawPast(i, source, seen.Shard[i]) {
 			sound++
 		}
 	}
 	return sound >= r.config.Shape.Quorum() && !seen.Brief
 }
+
+// sawPast reports whether a spender saw a peer further on than it was copied, in a run that may have been an earlier one.
+func (r *Replica) sawPast(peer int, source Source, s Sighting) bool {
+	return s.Mark > source.Mark && s.Run != source.Run && s.Run != r.runs[peer] && !slices.Contains(r.ended, s.Run)
+}
+
+// noteOldPeers judges this run's copies by the spender that showed its disk to be old. That spender may not reach
+// the peers until it has counted new ballots of this replica, and then it can no longer show them that a quorum went back.
+func (r *Replica) noteOldPeers() {
+	old := 1
+	for i, s := range r.accusing {
+		if source := r.peers[i].source; s.Run != 0 && source.By != 0 && r.sawPast(i, source, s) {
+			old++
+		}
+	}
+	r.besideDamage = r.besideDamage || old >= r.config.Shape.Quorum()
+}
+
+func (r *Replica) forgetOldPeers() { r.accusing, r.besideDamage = [MaxReplicas]Sighting{}, false }

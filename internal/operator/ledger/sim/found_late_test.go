@@ -148,6 +148,38 @@ func TestSchedulesWithTwoOldDisksThatRestartAlone(t *testing.T) {
 	}
 }
 
+// Two old disks copy each other, and may restart alone. The spender that saw them further on reaches replica 0 first, which votes or is starting.
+// By the time it reaches replica 1 it has counted new ballots of replica 0, and the epoch has ended. Only the first may be voided.
+func TestSchedulesWithASpenderThatReachesTwoOldDisksInTurn(t *testing.T) {
+	for seed := range uint64(40) {
+		w := inService(t, seed)
+		w.twoDamaged, w.doubtful = true, never
+		a, b := w.machines[0], w.machines[1]
+		away := w.goBackUnseen(seed&1 != 0, a, b)
+		w.restartAll()
+		w.restartInTurn([][]*machine{{b, a}, {a, b}, {a}, {b}, nil}[seed%5]...)
+		if seed >= 20 {
+			a.kill()
+			a.start()
+		}
+		a.process.show(away)
+		w.pass(4000, func() {})
+		if w.voids > 0 {
+			w.doubtful, w.twoDamaged = w.issuing, false
+			w.issuing++
+		}
+		w.pass(5, func() { w.spend(w.newSpend(core.Tokens), 2) })
+		w.pass(400, func() {})
+		if away[0] = w.seen[0]; seed&2 != 0 {
+			w.restartInTurn(b)
+		}
+		b.process.show(away)
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
+
 // goBackInTurn has so many disks go back unseen. Each makes that good by starting alone, before the next goes back.
 // The spender that saw them further on returns last.
 func (w *world) goBackInTurn(disks int, meanwhile func()) error {
