@@ -37,15 +37,25 @@ type Archive struct {
 
 // OpenArchive opens the archive in dir, which is empty if dir is missing.
 func OpenArchive(dir string) (*Archive, error) {
-	a, err := OpenArchiveToRestore(dir)
+	a, err := openArchive(dir)
 	if err == nil && a.damage != nil {
 		return nil, a.damage
 	}
 	return a, err
 }
 
-// OpenArchiveToRestore also opens one whose head is damaged, which is good for nothing but Restore.
+// OpenArchiveToRestore also opens one whose head is damaged or missing, which is good for nothing but Restore.
 func OpenArchiveToRestore(dir string) (*Archive, error) {
+	a, err := openArchive(dir)
+	if err == nil && a.Size() == 0 && a.damage == nil {
+		if _, err := a.store.Unchecked(tiles.Full(tiles.Entries, 0)); err == nil {
+			a.damage = fmt.Errorf("%s is missing", a.headPath())
+		}
+	}
+	return a, err
+}
+
+func openArchive(dir string) (*Archive, error) {
 	a := &Archive{store: loneStore(dir)}
 	data, err := os.ReadFile(a.headPath())
 	if errors.Is(err, fs.ErrNotExist) {

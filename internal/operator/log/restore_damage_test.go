@@ -15,8 +15,9 @@ func TestARestoreTakesFromTheWitnessesWhatHasRottedInTheArchive(t *testing.T) {
 		file string
 		at   func(data []byte) int
 	}{
-		"a bundle":           {"tile/entries/001", last},
-		"the newest entries": {"head", last},
+		"a bundle":              {"tile/entries/001", last},
+		"the newest entries":    {"head", last},
+		"the head's whole file": {"head", nil},
 		"the log's signature": {"head", func(data []byte) int {
 			return bytes.Index(data, []byte("— "+testOrigin)) + len(testOrigin) + 30
 		}},
@@ -30,8 +31,11 @@ func TestARestoreTakesFromTheWitnessesWhatHasRottedInTheArchive(t *testing.T) {
 			path := filepath.Join(dir, rot.file)
 			data, err := os.ReadFile(path)
 			ok(t, err)
-			data[rot.at(data)] ^= 1
-			ok(t, os.WriteFile(path, data, 0o600))
+			ok(t, os.Remove(path))
+			if rot.at != nil {
+				data[rot.at(data)] ^= 1
+				ok(t, os.WriteFile(path, data, 0o600))
+			}
 			a, err := OpenArchiveToRestore(dir)
 			ok(t, err)
 			_, err = Restore(t.Context(), c.configs[0], serve.NewEnv("restore"), a, new(counter))
