@@ -128,7 +128,7 @@ func (l *leader) rotate(d *draft, order api.Rotation) (api.Rotated, error) {
 	}
 	s.retiring = true
 	if !l.advance(d, &s, order.Stolen) {
-		return api.Rotated{}, problem.New(problem.Unavailable, "most of the machines have not yet stored the next %s keys", order.Kind)
+		return api.Rotated{}, problem.New(problem.Unavailable, "the next %s keys have yet to be stored on over half of the machines that use them, counting all regions", order.Kind)
 	}
 	s.writeTo(d.manifest)
 	l.ledgerPolicy(d.manifest).openEpochs(d.manifest, l.witnessed())

@@ -223,7 +223,11 @@ func call[Reply any](ctx context.Context, c *Client, name string, request any, p
 				c.leader.Store(int64(r.from))
 				return r.reply, r.err
 			}
-			open[r.from], last = false, r.err
+			open[r.from] = false
+			// Only the leader says unavailable, and its reason is worth more than what the others say.
+			if errors.Is(r.err, problem.Unavailable) || !errors.Is(last, problem.Unavailable) {
+				last = r.err
+			}
 		case <-time.After(nextReplicaAfter):
 		case <-ctx.Done():
 		}

@@ -5,12 +5,16 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // replicasOf returns a way to start a mock log replica.
@@ -53,5 +57,25 @@ func TestAnOrderDoesNotWaitBehindASilentReplica(t *testing.T) {
 	defer cancel()
 	if _, err := call[struct{}](ctx, c, "restate", 1, time.Hour); err != nil || c.leader.Load() != 1 {
 		t.Errorf("it takes replica %d for the leader: %v", c.leader.Load(), err)
+	}
+}
+
+func TestAnOrderThatRunsOutOfTimeSaysWhatTheLeaderWaitsFor(t *testing.T) {
+	party := mtlstest.New(t)
+	replica := replicasOf(t, party)
+	ctx, cancel := context.WithCancel(t.Context())
+	var asked atomic.Int64
+	leader := replica("log-1", func(w http.ResponseWriter, _ *http.Request) {
+		if asked.Add(1) == 3 { // the follower has had the last word
+			cancel()
+			return
+		}
+		respond.Problem(w, problem.New(problem.Unavailable, "too few gateways"))
+	})
+	follower := replica("log-2", func(w http.ResponseWriter, _ *http.Request) { Refer(w, nil) })
+	c := NewClient([]serve.Endpoint{leader, follower}, party.Identity(mtls.Operator, "operator"))
+	defer c.Close()
+	if _, err := call[struct{}](ctx, c, "rotate", 1, time.Hour); err == nil || !strings.Contains(err.Error(), "too few gateways") {
+		t.Errorf("got %v", err)
 	}
 }
