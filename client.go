@@ -131,7 +131,7 @@ func (c *Client) NetworkChanged() { c.client.NetworkChanged() }
 // Status reads the device's state.
 func (c *Client) Status() (Status, error) { return c.client.Status() }
 
-// Close stops any preparation, completes any refill of tokens that is due, which takes at most a few seconds,
+// Close stops any preparation, completes any cancel and any refill of tokens that is due, which takes at most a few seconds,
 // and closes idle connections. Questions in flight go on, and new ones fail.
 func (c *Client) Close() error {
 	c.items.Clear()

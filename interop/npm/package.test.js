@@ -121,6 +121,39 @@ test("aborting and closing fail an open answer, and free its node", async () => 
   while ((await (await post(echo, "working")).json()).choices[0].message.content !== "0 ") await sleep(100);
 });
 
+/** Returns another URL for a relay, on a link that takes 100 ms to the phone. */
+async function slowly(t, relay) {
+  const url = new URL(relay);
+  const { hostname, port } = url;
+  const link = net.createServer((phone) => {
+    const server = net.connect(Number(port), hostname);
+    phone.on("error", () => server.destroy()).pipe(server);
+    server.on("error", () => phone.destroy()).on("data", (bytes) => setTimeout(() => phone.write(bytes), 100));
+  }).listen(0, hostname);
+  await once(link, "listening");
+  t.after(() => link.close());
+  url.port = String(link.address().port);
+  return url.href.replace(/\/$/, "");
+}
+
+test("a script that leaves an answer and ends by itself frees the node", async (t) => {
+  // Without a cancel, the node would go on for a minute.
+  const config = { ...deviceIn(process.env.ECHO), linger: "60s" };
+  config.relays = await Promise.all(config.relays.map((relay) => slowly(t, relay)));
+  const script = spawn(process.execPath, ["--input-type=module", "-e", `
+    import { connect } from "@larchmere/blindlot";
+    const client = await connect({ config: process.argv[1], state: process.argv[2] });
+    const response = await client.fetch("responses", { method: "POST", body: '{"input":"endless","stream":true}' });
+    await response.body.cancel();
+    process.exitCode = response.ok ? 0 : 1;`, JSON.stringify(config), newFolder()], { stdio: "inherit" });
+  assert.deepEqual(await once(script, "exit"), [0, null]);
+  const limit = Date.now() + 30_000;
+  while ((await (await post(echo, "working")).json()).choices[0].message.content !== "0 ") {
+    assert.ok(Date.now() < limit, "the node is still writing");
+    await sleep(100);
+  }
+});
+
 test("the app supplies the account's JWT, and a copied folder has no redraws", async () => {
   const { account_token: jwt, ...config } = deviceIn(process.env.POOLS);
   const [state, copy] = [newFolder(), newFolder()];

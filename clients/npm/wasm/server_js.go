@@ -52,11 +52,11 @@ func (s *server) start(id int, request js.Value) {
 		Method: request.Get("method").String(), URL: &url.URL{Path: request.Get("path").String()}, ProtoMajor: 1, ProtoMinor: 1,
 		Header: goFields(request.Get("headers")), Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(size),
 	}
-	ctx, unread := proxy.Direct(context.Background())
+	ctx, unread, awaitCancel := proxy.Direct(context.Background())
 	ctx, cancel := context.WithCancel(ctx)
 	x := &exchange{
 		header: http.Header{}, status: http.StatusOK, pieces: make(chan piece, 1), left: ctx.Done(),
-		cancel: cancel, served: make(chan struct{}), unread: unread, endTurn: func() {},
+		cancel: cancel, served: make(chan struct{}), unread: unread, awaitCancel: awaitCancel, endTurn: func() {},
 	}
 	s.open[id] = x
 	earlier := s.settled
@@ -88,21 +88,26 @@ func (s *server) read(id int) js.Value {
 	})
 }
 
-// end forgets a request, and cancels it unless the app has read all of its response. It returns the promise of that.
+// end forgets a request, and cancels it unless the app has read all of its response. It returns the promise of that,
+// which keeps Node.js running until the cancel has reached a gateway. A question that has failed may have one too.
 func (s *server) end(id int, read bool) js.Value {
 	x := s.open[id]
 	delete(s.open, id)
-	if x == nil || read {
+	if x == nil {
 		return js.Undefined()
 	}
 	earlier, settled := s.settled, make(chan struct{})
-	s.settled = settled
+	if !read {
+		s.settled = settled
+	}
 	return promise(func() (any, error) {
-		defer close(settled)
 		x.cancel()
-		<-x.served
-		x.unread()
-		<-earlier
+		if <-x.served; !read {
+			x.unread()
+			<-earlier
+			close(settled)
+		}
+		x.awaitCancel()
 		return nil, nil
 	})
 }
@@ -127,6 +132,8 @@ type exchange struct {
 	served  chan struct{}
 	unread  func()
 	endTurn func()
+
+	awaitCancel func()
 }
 
 func (x *exchange) serve(handler http.Handler, req *http.Request) {

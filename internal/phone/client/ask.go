@@ -149,6 +149,7 @@ type asking struct {
 	*run
 	question call.Question
 	cancel   context.CancelFunc
+	over     chan struct{} // closes when end returns
 	// reopen gives the question its seat back. It is nil unless the question is on record as answered.
 	reopen func(draw.Ending)
 }
@@ -174,9 +175,10 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	spec.Deadline, _ = ctx.Deadline()
 	ctx, cancel := context.WithCancel(ctx)
 
-	a := &asking{run: c.newRun(ctx), question: cleaned, cancel: cancel}
+	a := &asking{run: c.newRun(ctx), question: cleaned, cancel: cancel, over: make(chan struct{})}
 	a.wanted, a.forAnswer = true, true
-	heard := c.streams.heard(cleaned.Content)
+	heard := c.askings.heard(cleaned.Content)
+	c.askings.Store(a, nil)
 	var claim *call.Update
 	c.with(func(now call.Time) { a.call, claim = c.device.Ask(now, a.run, spec, cleaned, heard) })
 	if err := a.update(claim); err != nil {

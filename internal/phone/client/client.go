@@ -44,7 +44,7 @@ type Client struct {
 	device   *call.Device
 
 	network  network
-	streams  openStreams
+	askings  openQuestions
 	evidence evidenceReview
 
 	refillersMu sync.Mutex
@@ -85,9 +85,10 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	return c, nil
 }
 
-// Close stops any preparation, completes any refill of tokens that is due, which takes at most a few seconds,
+// Close stops any preparation, completes any cancel and any refill of tokens that is due, which takes at most a few seconds,
 // and closes idle connections. Questions in flight go on, and new ones fail.
 func (c *Client) Close() error {
+	c.askings.awaitCanceled() // so that their cancels are part of the background
 	c.mu.Lock()
 	c.closed = true
 	if c.stopPreparing != nil {
@@ -223,18 +224,12 @@ func (c *Client) pinned(ctx context.Context, work func(context.Context) error) e
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	var until time.Time
-	err := device.Update(ctx, c.opts.Storage, func(st *device.State) error {
-		c.with(func(now call.Time) { until = c.device.Await(now, &st.Draws, callLimit) })
-		return nil
-	})
+	err := c.change(ctx, func(now call.Time, st *device.State) { until = c.device.Await(now, &st.Draws, callLimit) })
 	if err != nil {
 		return call.Explain(call.StorageError(err), ctx.Err())
 	}
 	err = work(ctx)
-	pinErr := c.record(ctx, func(st *device.State) error {
-		st.Draws.EndWait(until)
-		return nil
-	})
+	pinErr := c.record(ctx, func(_ call.Time, st *device.State) { st.Draws.EndWait(until) })
 	switch {
 	case err != nil:
 		return call.Explain(err, ctx.Err())
@@ -250,12 +245,12 @@ const recordGrace = 100 * time.Millisecond
 
 // record stores how a call ended, which must be tried even if ctx has ended too. It then soon stops waiting,
 // so change may run after record has returned.
-func (c *Client) record(ctx context.Context, change func(*device.State) error) error {
+func (c *Client) record(ctx context.Context, change func(call.Time, *device.State)) error {
 	done := make(chan error, 1)
 	c.inBackground(func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), call.FarewellLimit)
 		defer cancel()
-		done <- device.Update(ctx, c.opts.Storage, change)
+		done <- c.change(ctx, change)
 	})
 	select {
 	case err := <-done:
@@ -275,6 +270,14 @@ func (c *Client) with(use func(now call.Time)) {
 	c.deviceMu.Lock()
 	defer c.deviceMu.Unlock()
 	use(call.Time{Steady: time.Now(), Wall: c.now()})
+}
+
+// change is with, inside an update of the stored state.
+func (c *Client) change(ctx context.Context, use func(call.Time, *device.State)) error {
+	return device.Update(ctx, c.opts.Storage, func(st *device.State) error {
+		c.with(func(now call.Time) { use(now, st) })
+		return nil
+	})
 }
 
 // askDevice is with, for one result.

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
 	"larchmere.example/blindlot/internal/phone/call"
@@ -14,6 +16,8 @@ import (
 
 // end records how a question ended, and returns the error for the app. e has all but the failure.
 func (a *asking) end(cause error, e call.Ending) error {
+	defer close(a.over)
+	defer a.client.askings.Delete(a)
 	defer a.with(a.call.Close)
 	defer a.cancel()
 	if cause != nil {
@@ -26,8 +30,11 @@ func (a *asking) end(cause error, e call.Ending) error {
 	var record call.Record
 	var farewell *call.Request
 	a.with(func(now call.Time) { record, farewell = a.call.End(now, e) })
+	delivery, _ := a.ctx.Value(deliveryKey{}).(*Delivery)
+	delivery = cmp.Or(delivery, new(Delivery))
 	if farewell != nil {
-		a.client.inBackground(a.aside(farewell, call.FarewellLimit, nil))
+		delivery.Canceling.Go(a.aside(farewell, call.FarewellLimit, nil))
+		a.client.inBackground(delivery.Canceling.Wait)
 	}
 	if errors.Is(cause, call.StorageFailed) && errors.Is(cause, context.DeadlineExceeded) {
 		a.cancel() // The storage has had all of the call's time, so the app does not wait for it again.
@@ -35,9 +42,7 @@ func (a *asking) end(cause error, e call.Ending) error {
 	alarm := a.client.recordEnd(a.ctx, record, a.unusedTokens())
 	if record.How == draw.Answered {
 		a.reopen = a.client.reopener(record)
-		if d, ok := a.ctx.Value(deliveryKey{}).(*Delivery); ok {
-			d.reopen.Store(new(a.reopen))
-		}
+		delivery.reopen.Store(new(a.reopen))
 		if cause == nil && a.ctx.Err() != nil {
 			// The call's time ran out at the last moment, so its caller may already have reported a failure.
 			a.reopen(draw.Settled)
@@ -51,11 +56,10 @@ func (a *asking) end(cause error, e call.Ending) error {
 func (c *Client) recordEnd(ctx context.Context, record call.Record, unused []device.Token) draw.Alarm {
 	var alarm atomic.Pointer[draw.Alarm]
 	alarm.Store(new(draw.Alarm))
-	_ = c.record(ctx, func(st *device.State) error {
-		c.with(func(now call.Time) { record.Apply(now, st) })
+	_ = c.record(ctx, func(now call.Time, st *device.State) {
+		record.Apply(now, st)
 		wallet.Put(&st.Wallet, unused...)
 		alarm.Store(new(record.Alarm(st)))
-		return nil
 	})
 	return *alarm.Load()
 }
@@ -73,7 +77,8 @@ func (c *Client) reopener(record call.Record) func(draw.Ending) {
 
 // A Delivery lets a caller that passes an answer on say afterwards that it may not have arrived.
 type Delivery struct {
-	reopen atomic.Pointer[func(draw.Ending)]
+	reopen    atomic.Pointer[func(draw.Ending)]
+	Canceling sync.WaitGroup // counts the question's cancel while that is on its way
 }
 
 type deliveryKey struct{}

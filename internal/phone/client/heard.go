@@ -51,14 +51,23 @@ func (h *hearing) seemsWhole(whole bool) bool {
 	return whole && h.unread == 0 || h.transcript != nil && h.transcript.MayHaveEnded()
 }
 
-// openStreams are the chats' answers that have begun and not ended.
-type openStreams struct{ all sync.Map } // of *hearing
+// openQuestions maps each *asking that has not ended to nil, or once a chat's answer has begun to its *hearing.
+type openQuestions struct{ sync.Map }
+
+// awaitCanceled waits for the end of each question whose context has ended.
+func (o *openQuestions) awaitCanceled() {
+	for key := range o.Range {
+		if a := key.(*asking); a.ctx.Err() != nil {
+			<-a.over
+		}
+	}
+}
 
 // heard returns what the app has read of each open answer that a request may be going on from.
-func (o *openStreams) heard(c draw.Content) []call.Heard {
+func (o *openQuestions) heard(c draw.Content) []call.Heard {
 	var found []call.Heard
-	for key := range o.all.Range {
-		if h := key.(*hearing); c.Follows(h.seating) {
+	for _, value := range o.Range {
+		if h, begun := value.(*hearing); begun && c.Follows(h.seating) {
 			found = append(found, call.Heard{Seating: h.seating, Text: h.said + h.text()})
 		}
 	}

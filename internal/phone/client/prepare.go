@@ -73,11 +73,8 @@ func (c *Client) prepareOnce(ctx context.Context, draft *Question) {
 
 // cleanDraft returns a draft's model, and the rest of it unless that is missing or unusable.
 func cleanDraft(draft *Question) (string, *call.Draft) {
-	if draft.Body == nil {
-		return draft.Model, nil
-	}
 	q, err := draft.clean()
-	if err != nil {
+	if draft.Body == nil || err != nil {
 		return draft.Model, nil
 	}
 	return q.Model, &call.Draft{Question: q, Final: draft.Final}

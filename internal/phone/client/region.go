@@ -30,10 +30,7 @@ func (c *Client) refiller(home pool.Tag) *wallet.Refiller {
 // nextRefiller returns that of the region in which a model's next new chat is likely to be drawn, and the state that says so.
 func (c *Client) nextRefiller(ctx context.Context, model string) (_ *wallet.Refiller, state *device.State, err error) {
 	var home pool.Tag
-	err = device.Update(ctx, c.opts.Storage, func(st *device.State) error {
-		c.with(func(now call.Time) { home, state = c.device.Region(now, st, model).Home, st })
-		return nil
-	})
+	err = c.change(ctx, func(now call.Time, st *device.State) { home, state = c.device.Region(now, st, model).Home, st })
 	return c.refiller(home), state, err
 }
 
@@ -57,9 +54,6 @@ func (r *run) probe(p call.Probe) {
 			return
 		}
 		result := c.fetchAside(ctx, toGateway, func(context.Context, *call.Offer) {}).do(ctx)
-		_ = device.Update(ctx, c.opts.Storage, func(st *device.State) error { // or the next probe does it
-			c.with(func(now call.Time) { c.device.Regain(now, st, p.Region, result) })
-			return nil
-		})
+		_ = c.change(ctx, func(now call.Time, st *device.State) { c.device.Regain(now, st, p.Region, result) }) // or the next probe does it
 	}))
 }

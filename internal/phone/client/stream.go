@@ -89,7 +89,7 @@ func (s *Stream) start() {
 		s.hearing.transcript = chat.NewTranscript(s.ContentType)
 	}
 	if a.question.Chat {
-		a.client.streams.all.Store(&s.hearing, nil)
+		a.client.askings.Store(a, &s.hearing)
 	}
 }
 
@@ -160,7 +160,6 @@ func (s *Stream) end(cause error) error {
 		a.cancel()
 	}
 	<-s.stopped
-	defer a.client.streams.all.Delete(&s.hearing)
 	e := call.Ending{Text: s.hearing.text()}
 	since := s.waiting.Load()
 	if since != nil {

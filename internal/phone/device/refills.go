@@ -67,16 +67,11 @@ func (r *Refills) QuotaAt(tag [8]byte) *Quota {
 
 // ReadRefills returns the stored Refills.
 func ReadRefills(ctx context.Context, s Storage) (Refills, error) {
-	read := make(chan Refills, 1)
-	err := locked(ctx, s, func() error {
-		r, err := loadRefills(s)
-		read <- r
-		return err
-	})
-	if err != nil {
+	var read Refills
+	if err := UpdateRefills(ctx, s, func(r *Refills) { read = *r }); err != nil {
 		return Refills{}, err
 	}
-	return <-read, nil
+	return read, nil
 }
 
 // UpdateRefills changes the stored Refills. change may be called after ctx has ended.

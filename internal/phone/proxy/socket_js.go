@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+
+	"larchmere.example/blindlot/internal/phone/client"
 )
 
 // In WebAssembly the proxy listens on nothing. The app that loaded it calls its Handler.
@@ -23,13 +25,9 @@ func mayBeReadable(uintptr) bool { return true }
 // Direct returns the context for one request that the app hands to the Handler itself, which is as private as a socket file.
 //
 // If the app leaves the response unread, call unread once the Handler has returned, and before serving the app's next request.
-// Otherwise a retry would win a new draw.
-func Direct(ctx context.Context) (_ context.Context, unread func()) {
-	c := &caller{exchanges: &exchanges{byBody: map[uint64]map[*exchange]bool{}}}
+// Otherwise a retry would win a new draw. awaitCancel, called after the Handler too, waits for any cancel that the question has left on its way.
+func Direct(ctx context.Context) (_ context.Context, unread, awaitCancel func()) {
+	c := &caller{last: new(client.Delivery), exchanges: &exchanges{byBody: map[uint64]map[*exchange]bool{}}}
 	ctx = context.WithValue(ctx, http.LocalAddrContextKey, new(net.UnixAddr))
-	return context.WithValue(ctx, callerKey{}, c), func() {
-		if c.last != nil {
-			c.last.Doubt()
-		}
-	}
+	return context.WithValue(ctx, callerKey{}, c), func() { c.last.Doubt() }, func() { c.last.Canceling.Wait() }
 }

@@ -78,3 +78,32 @@ func TestClosingAClientWaitsForItsSecondCancel(t *testing.T) {
 		})
 	}
 }
+
+// An app in Kotlin or Swift cannot wait for a call that it has cancelled.
+func TestClosingAClientWaitsForAQuestionThatHasJustBeenCancelled(t *testing.T) {
+	for name, ask := range map[string]func(context.Context, *phone){
+		"Ask":    func(ctx context.Context, p *phone) { p.Ask(ctx, []byte("q")) },
+		"Stream": func(ctx context.Context, p *phone) { p.Stream(ctx, []byte("q")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateFleet(t, 2, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				var running atomic.Int32
+				f.Engine = func(ctx context.Context, _ *fabrictest.Question, write fabrictest.Writer) error {
+					running.Add(1)
+					defer running.Add(-1)
+					return errors.Join(write("a"), sleep.For(ctx, time.Hour))
+				}
+				overLink(f, nil)
+				ctx, cancel := context.WithCancel(t.Context())
+				go ask(ctx, p)
+				time.Sleep(5 * time.Minute) // Close would wait for a refill too.
+				before := running.Load()
+				cancel()
+				p.Close()
+				if p.settle(); before != 1 || running.Load() != 0 {
+					t.Errorf("%d questions were running, and after Close %d", before, running.Load())
+				}
+			})
+		})
+	}
+}
