@@ -54,6 +54,8 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 		b.answer, r.ToolChoice = b.form.grammar(b.grammar, b.tools, t), &chat.ToolChoice{Mode: "none"}
 	case t.mustCall && d.bound != nil && d.bound.budget >= 0: // which can abort the server
 		return errors.New(`this model server cannot require a call while its release limits reasoning: set "tool_choice" to auto`)
+	case !t.mustCall && len(r.LogitBias) > 0: // The server binds no token until a call's mark has ended, and aborts if that token holds more than its grammar allows.
+		return errors.New(`this model server cannot take "logit_bias" beside "tools" that it may or may not call: leave one out, or set "tool_choice" to none or required`)
 	case r.Logprobs && (len(r.Stop) > 0 || r.Messages[len(r.Messages)-1].Role == chat.Assistant): // whose tokens its whole answer does not tell apart
 		return errors.New(`this model server cannot give "logprobs" beside "tools" with "stop" or the start of an answer: leave one out`)
 	default:

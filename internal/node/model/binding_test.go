@@ -1,11 +1,15 @@
 package model
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,6 +19,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/node/model/schema"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/schematest"
@@ -60,7 +65,24 @@ func speakerOf(t *testing.T, template string, texts []string, args ...string) sp
 	model, _ := tinymodel.Write(t, texts...)
 	file := filepath.Join(t.TempDir(), "chat.jinja")
 	os.WriteFile(file, []byte(template), 0o600)
-	return speaker{llama(t, append(args, "--model", model, "--chat-template-file", file)...), texts}
+	e := llama(t, append(args, "--model", model, "--chat-template-file", file)...)
+	e.server.transport.RegisterProtocol("http", prompter{e.server.transport.Clone()})
+	return speaker{e, texts}
+}
+
+// A prompter adds a context's biases to a request that has left the node, since they stand for what the model itself wants.
+type prompter struct{ next *http.Transport }
+
+type biasKey struct{}
+
+func (p prompter) RoundTrip(r *http.Request) (*http.Response, error) {
+	if bias, ok := r.Context().Value(biasKey{}).(map[int]int); ok && r.Method == http.MethodPost {
+		body, _ := io.ReadAll(r.Body)
+		body = fmt.Appendf(nil, `{"logit_bias":%s,%s`, chat.Encode(bias, 0), body[1:])
+		r = r.Clone(r.Context())
+		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	}
+	return p.next.RoundTrip(r)
 }
 
 // means returns the answer of a model that wants to say any one of some texts, and then to stop.
@@ -69,12 +91,29 @@ func (s speaker) means(t *testing.T, fields string, texts ...string) (chat.Outpu
 }
 
 func (s speaker) meansAfter(t *testing.T, messages, fields string, texts ...string) (chat.Output, error) {
-	const end, firstText = 2, 260 + '~' - ' '
-	bias := map[int]int{end: 70}
+	bias := map[int]int{endToken: 70}
 	for _, text := range texts {
-		bias[firstText+slices.Index(s.texts, text)] = 100
+		bias[s.tokenOf(text)] = 100
 	}
-	a, err := put(t, s.Engine, chat.Path, fmt.Sprintf(`{"messages":[%s],"temperature":0,"repeat_penalty":2,"logit_bias":%s,%s}`, messages, chat.Encode(bias, 0), fields))
+	return s.answers(t, bias, fmt.Sprintf(`{"messages":[%s],"temperature":0,"repeat_penalty":2,%s}`, messages, fields))
+}
+
+// says returns the answer of a model that wants to say some texts in their order, and then to stop.
+func (s speaker) says(t *testing.T, fields string, texts ...string) (chat.Output, error) {
+	bias := map[int]int{endToken: 60}
+	for i, text := range texts {
+		bias[s.tokenOf(text)] = 100 - 8*i
+	}
+	return s.answers(t, bias, chatOf("q", `"temperature":0,"repeat_penalty":10,`+fields))
+}
+
+const endToken = 2
+
+func (s speaker) tokenOf(text string) int { return 260 + '~' - ' ' + slices.Index(s.texts, text) }
+
+func (s speaker) answers(t *testing.T, bias map[int]int, body string) (chat.Output, error) {
+	a := new(recorded)
+	err := s.Answer(context.WithValue(t.Context(), biasKey{}, bias), &node.Question{Method: http.MethodPost, Path: chat.Path, Body: []byte(body)}, a)
 	if err != nil {
 		return chat.Output{}, err
 	}
@@ -289,6 +328,7 @@ func TestACallInAnotherFormDoesNotPassForWords(t *testing.T) {
 		keyedCall: {"<tool_call>g</tool_call>", "<tool_call>g<arg_key>mg</arg_key><arg_value>5</arg_value>"},
 		bareCall: {
 			`Both: {"name": "f", "parameters": {}}; {"name": "f", "parameters": {}}`, `Ok {"name": "f", "parameters": {"mg": 5`,
+			`I would send {"name": "f", "parameters": {"dose":5e-05,"unit":"mg\/ml"}} if you agree.`,
 			`{"name": "g", "parameters": {}}`, `{"type": "function", "name": "f", "arguments": {}}`,
 		},
 	} {
@@ -352,6 +392,24 @@ func TestLlamasOwnGrammarAllowsAnEscapedSlash(t *testing.T) {
 	if err != nil || argumentsOf(got) != compact(arguments) {
 		t.Errorf("it came as %s: %v", argumentsOf(got), err)
 	}
+}
+
+// pastTheMark is a token that ends a call's mark, and goes on as no call does.
+const pastTheMark = "<tool_call>?"
+
+func TestNoBiasCanPushATokenPastTheMarkOfACallThatLlamaBinds(t *testing.T) {
+	s := speakerOf(t, templateWith(callWithID, ""), []string{pastTheMark})
+	for choice, want := range map[string]error{"auto": problem.Rejected, "none": nil, "required": nil} {
+		fields := fmt.Sprintf(`%s,"tool_choice":%q,"max_tokens":20,"logit_bias":{"%d":100}`, strictTool("{}"), choice, s.tokenOf(pastTheMark))
+		if _, err := put(t, s.Engine, chat.Path, chatOf("q", fields)); !errors.Is(err, want) {
+			t.Fatalf("with the choice %s: %v", choice, err)
+		}
+	}
+}
+
+func TestKnownIssueAModelsOwnTokenPastAMarkCrashesLlama(t *testing.T) {
+	_, err := speakerOf(t, templateWith(callWithID, ""), []string{pastTheMark}).means(t, strictTool("{}"), pastTheMark)
+	known.Issue(t, errors.Is(err, errCrashed), "the question got %v", err)
 }
 
 func TestKnownIssueLlamaAltersAnswersWhoseCallsOnlyItCanRead(t *testing.T) {

@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -152,6 +154,36 @@ func TestACrashSaysThatTheQuestionMayBeSound(t *testing.T) {
 			t.Error(sent)
 		}
 	})
+}
+
+func TestKnownIssueACrashEndsQuestionsBesideAHeavyPhoto(t *testing.T) {
+	text := chatOf("q", `"n":1`)
+	for name, c := range map[string]struct {
+		waiting, innocent []string
+		apart             time.Duration
+	}{
+		"a heavy photo":    {[]string{claiming(3000), claiming(14000), text}, []string{claiming(3000), text}, time.Millisecond},
+		"two heavy photos": {[]string{claiming(9000), claiming(10000), text}, []string{text}, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var ended atomic.Int32
+			simulate(t, func(t *testing.T, s *standIn) {
+				s.answer = func(_ http.ResponseWriter, r *http.Request, _ string) { <-r.Context().Done() }
+				var asking sync.WaitGroup
+				for _, body := range c.waiting {
+					asking.Go(func() {
+						if _, err := put(t, s.Engine, chat.Path, body); slices.Contains(c.innocent, body) && !errors.Is(err, problem.EngineFailed) {
+							ended.Add(1)
+						}
+					})
+					time.Sleep(c.apart)
+				}
+				s.http.Close()
+				asking.Wait()
+			})
+			known.Issue(t, ended.Load() > 0, "%d of the lighter questions could not go to another node", ended.Load())
+		})
+	}
 }
 
 // This is expected to fail: the node cannot tell a server that crashes by itself from one that a waiting question has ended.
