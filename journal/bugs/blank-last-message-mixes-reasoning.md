@@ -8,5 +8,6 @@
 
 **Fix.** The node drops an empty last message, and judges the others as the server does.
 At first only one empty message was dropped, and a second brought the fault back.
+The dropping then let a stopped answer before the empty one pass for the start of the next: [the chat is now rejected](placeholder-finishes-earlier-answer.md).
 
 **Test.** `model.TestABlankLastMessageMixesNoReasoningWithTheAnswer`, on real llama.cpp.

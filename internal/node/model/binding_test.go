@@ -413,16 +413,18 @@ func TestKnownIssueAModelsOwnTokenPastAMarkCrashesLlama(t *testing.T) {
 }
 
 func TestKnownIssueLlamaAltersAnswersWhoseCallsOnlyItCanRead(t *testing.T) {
-	const call, words = `<tool_call>{"name": "f", "arguments": {"mg\/ml":5}, "id": "a"}</tool_call>`, "The sign is <"
-	s := speakerOf(t, templateWith(callWithID, ""), []string{call, words})
+	const call = `<tool_call>{"name": "f", "arguments": {"mg\/ml":5}, "id": "a"}</tool_call>`
+	s := speakerOf(t, templateWith(callWithID, ""), []string{call, "The sign is ", "<to", "   ", " return x"})
 	t.Run("a slash in a name", func(t *testing.T) {
 		got, err := s.means(t, strictTool(`{"type":"object"}`)+`,"tool_choice":"required"`, call)
 		known.Issue(t, argumentsOf(got) != `{"mg/ml":5}`, "the call came as %s: %v", argumentsOf(got), err)
 	})
-	t.Run("the start of a mark", func(t *testing.T) {
-		got, err := s.means(t, strictTool(`{"type":"object"}`), words)
-		known.Issue(t, err == nil && got.Text() != words, "the words came as %q: %v", got.Text(), err)
-	})
+	for name, words := range map[string][]string{"a token that only begins a mark": {"The sign is ", "<to"}, "an indentation": {"   ", " return x"}} {
+		t.Run(name, func(t *testing.T) {
+			got, err := s.says(t, strictTool(`{"type":"object"}`), words...)
+			known.Issue(t, err == nil && got.Text() != strings.Join(words, ""), "the words came as %q: %v", got.Text(), err)
+		})
+	}
 	t.Run("white space between tags", func(t *testing.T) {
 		tagged := speakerOf(t, templateWith(taggedCall, ""), []string{asTags(`{"v":" a"}`)})
 		tagged.dialect.llama.calls = nil

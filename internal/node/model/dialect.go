@@ -44,7 +44,7 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	}
 	switch {
 	case d.llama != nil:
-		steps = append(steps, dropEmptyPrefill, d.llama.earlierCalls, d.llama.sampling, d.llama.constraints, notePrefill)
+		steps = append(steps, dropEmptyPrefill, joinPrefill, d.llama.earlierCalls, d.llama.sampling, d.llama.constraints, notePrefill)
 	case d.vLLM:
 		steps = append(steps, forVLLM)
 	}

@@ -9,11 +9,17 @@ import (
 
 const someThought = "<think>\nHm.\n</think>\n\n"
 
+// wrapping makes a template put marks around each answer, and wrappingHabit makes the model do so.
+func wrapping(template string) string {
+	return strings.Replace(template, "m.content or ''", "'<response>' + m.content + '</response>' if m.role == 'assistant' and m.content else (m.content or '')", 1)
+}
+
+var wrappingHabit = []string{"--grammar", `root ::= "<response>" [a-z]{60} "</response>"`}
+
 func TestATemplateThatWrapsItsAnswersTakesASchema(t *testing.T) {
 	const value, rest = `{"mg": 5}`, "5}"
-	template := strings.Replace(templateWith(jsonCall, ""), "m.content or ''", "'<response>' + m.content + '</response>' if m.role == 'assistant' and m.content else (m.content or '')", 1)
 	for _, format := range []string{"deepseek", "none"} {
-		s := speakerOf(t, template, []string{value, someThought + value, rest}, "--grammar", `root ::= "<response>" [a-z]{60} "</response>"`, "--reasoning-format", format)
+		s := speakerOf(t, wrapping(templateWith(jsonCall, "")), []string{value, someThought + value, rest}, append(wrappingHabit, "--reasoning-format", format)...)
 		for _, c := range []struct{ messages, fields, text, thought string }{
 			{hello, jsonMode, value, ""},
 			{hello, `"json_schema":{"required":["mg"]}`, someThought + value, "Hm."},

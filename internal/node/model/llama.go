@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -56,7 +55,7 @@ func declined(err error) bool { return errors.Is(err, faultError) || errors.Is(e
 func (d *llamaDialect) earlierCalls(r *chat.Request, _ *terms) error {
 	for _, m := range r.Messages {
 		if d.parsesResults && m.Role == chat.ToolRole {
-			if exact := schema.QuoteLongNumbers(wordsOf(m)); exact != wordsOf(m) && !slices.ContainsFunc(m.Content.Parts, func(p chat.Part) bool { return p.Text == nil }) {
+			if exact := schema.QuoteLongNumbers(wordsOf(m)); exact != wordsOf(m) && !hasMedia(m) {
 				*m.Content = chat.Content{Text: exact}
 			}
 		}

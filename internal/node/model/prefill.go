@@ -35,16 +35,35 @@ func hasContent(m chat.Message) bool {
 	return m.Content != nil && (m.Content.Text != "" || len(m.Content.Parts) > 0)
 }
 
+func hasMedia(m chat.Message) bool {
+	return m.Content != nil && slices.ContainsFunc(m.Content.Parts, func(p chat.Part) bool { return p.Text == nil })
+}
+
 // dropEmptyPrefill drops an app's placeholders for the answer. llama.cpp would not begin the model's turn after one.
 func dropEmptyPrefill(r *chat.Request, _ *terms) error {
-	for end := len(r.Messages) - 1; end > 0; end-- {
+	given := len(r.Messages)
+	for end := given - 1; end > 0; end-- {
 		if last := r.Messages[end]; last.Role != chat.Assistant || hasContent(last) || last.ReasoningContent != "" || len(last.ToolCalls) > 0 {
 			break
 		}
 		r.Messages = r.Messages[:end]
 	}
+	if len(r.Messages) < given && r.Messages[len(r.Messages)-1].Role == chat.Assistant {
+		return errors.New("the chat ends with an answer and then an empty one: remove the empty one to have the model go on, or both for a new answer")
+	}
 	return nil
 }
+
+// joinPrefill makes one text of an answer's start, since llama.cpp would put line breaks between its parts.
+func joinPrefill(r *chat.Request, _ *terms) error {
+	last := &r.Messages[len(r.Messages)-1]
+	if c := last.Content; last.Role == chat.Assistant && c != nil && len(c.Parts) > 1 && !hasMedia(*last) {
+		c.Parts = chat.List[chat.Part]{{Type: chat.TextPart, Text: new(wordsOf(*last))}}
+	}
+	return nil
+}
+
+var openMark = regexp.MustCompile(`[<\[][^\s>\]]*$`)
 
 // notePrefill finds the JSON or the call that a chat's last message has begun. After any other words, the model writes a whole one.
 func notePrefill(r *chat.Request, t *terms) error {
@@ -54,12 +73,14 @@ func notePrefill(r *chat.Request, t *terms) error {
 	// The server may find a call anywhere in the text, so the node cannot tell which brackets it will take for JSON's.
 	case t.serverBindsCalls && strings.Count(text, "[")+strings.Count(text, "{") > 4*maxNesting:
 		return fmt.Errorf("beside tools, the start of an answer may open %d brackets", 4*maxNesting)
+	case t.serverBindsCalls && openMark.MatchString(text): // which the server holds back, and then sends as if the model had written it
+		return errors.New("beside tools, the start of an answer may not end in what could begin a mark, such as < or [")
 	case t.validators.Text != nil:
 		t.begun = unfinishedJSON(text)
 	case t.binding != nil && t.binding.form != nil:
 		t.begun, t.begunCall = t.binding.begunIn(text)
 	}
-	if t.begunCall != "" && slices.ContainsFunc(last.Content.Parts, func(p chat.Part) bool { return p.Text == nil }) {
+	if t.begunCall != "" && hasMedia(last) {
 		return errors.New("a message that begins a call may hold only text")
 	}
 	if new(nesting).exceeds(t.begun) {

@@ -54,6 +54,30 @@ func TestABlankLastMessageMixesNoReasoningWithTheAnswer(t *testing.T) {
 	}
 }
 
+func TestAnEarlierAnswerIsNeverTakenForTheStartOfTheNext(t *testing.T) {
+	s := speakerOf(t, templateWith(jsonCall, ""), []string{"50}"})
+	for _, last := range []string{`""`, `""},{"role":"assistant","content":""`, `" "`} {
+		if got, err := s.meansAfter(t, begunWith(`{"mg": 2`)+`,{"role":"assistant","content":`+last+`}`, jsonMode, "50}"); !errors.Is(err, problem.Rejected) {
+			t.Errorf("before %s, it went on with %q: %v", last, got.Text(), err)
+		}
+	}
+}
+
+func TestAStartInSeveralPartsReachesTheModelAsItIsChecked(t *testing.T) {
+	s := speakerOf(t, templateWith(jsonCall, ""), nil)
+	var counts []int
+	for _, content := range []string{`"Take 12"`, `[{"type":"text","text":"Take 1"},{"type":"text","text":"2"}]`} {
+		a, err := put(t, s.Engine, chat.Path, `{"max_tokens":1,"messages":[`+hello+`,{"role":"assistant","content":`+content+`}]}`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		counts = append(counts, hear(t, a.Bytes()).usage.PromptTokens)
+	}
+	if counts[0] != counts[1] {
+		t.Errorf("the prompts have %v tokens", counts)
+	}
+}
+
 func TestARequiredBareCallFollowsGivenWords(t *testing.T) {
 	const start, rest = `{"name": "f", "parameters": {"a":`, "5}}"
 	s := speakerOf(t, templateWith(bareCall, ""), []string{start + rest, rest})

@@ -136,6 +136,9 @@ func (e *Engine) completionJob(ctx context.Context, q *node.Question, r *chat.Re
 			if v, _ := d.reading(terms); v != nil {
 				ctx = v.in(ctx)
 			}
+			if terms.serverBindsCalls && !r.Logprobs {
+				ctx = watchingTail(ctx)
+			}
 		}
 		var calls *callReader
 		if b := terms.binding; b != nil && b.form != nil {

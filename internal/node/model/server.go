@@ -75,6 +75,7 @@ type call struct {
 	resp     *http.Response
 	stretch  stretch
 	stopper  stopper
+	tail     *tailWatch
 	parse    func(event []byte) (*chat.Completion, error)
 }
 
@@ -191,6 +192,7 @@ type streamed struct {
 	ReturnProgress  bool   `json:"return_progress"`
 	TimingsPerToken bool   `json:"timings_per_token,omitzero"`
 	Probabilities   int    `json:"n_probs,omitzero"`
+	AfterSampling   bool   `json:"post_sampling_probs,omitzero"`
 	GrammarType     string `json:"grammar_type,omitzero"`
 }
 
@@ -274,6 +276,10 @@ func (s *server) completeOnce(ctx context.Context, at placement, r chat.Request,
 	if s.isLlama {
 		stops = request.forLlama(ctx)
 	}
+	var tail *tailWatch
+	if ctx.Value(tailKey{}) != nil { // Probabilities after sampling spare the server a pass over its vocabulary.
+		tail, request.Probabilities, request.AfterSampling, request.TimingsPerToken = new(tailWatch), 1, true, true
+	}
 	var c *call
 	var err error
 	if v, ok := ctx.Value(verbatimKey{}).(*verbatim); ok {
@@ -285,7 +291,7 @@ func (s *server) completeOnce(ctx context.Context, at placement, r chat.Request,
 		return err
 	}
 	defer c.end()
-	c.stopper.stops = stops
+	c.stopper.stops, c.tail = stops, tail
 	if err := c.readAnswer(each); !errors.Is(err, errStopped) {
 		return err
 	}
@@ -359,6 +365,9 @@ func (c *call) event(data []byte, each func(*chat.Completion) error) (last bool,
 	c.progress.note(&c.stretch, event)
 	c.watchdog.Stop()
 	defer c.watchdog.Reset(c.stall)
+	if err := c.tail.check(event, data); err != nil {
+		return false, err
+	}
 	if c.stopper.rewrite(event) {
 		event.Usage = cmp.Or(event.Usage, usageSoFar(data))
 		return true, cmp.Or(each(event), errStopped)
