@@ -128,6 +128,41 @@ func TestAReplacedQuorumThatStillRunsAcceptsNothingTwice(t *testing.T) {
 	}
 }
 
+// A replacement with no ID that never reports itself plays one that dd575e06 made and runs.
+func TestAReplacementOfTheLastReleaseDoesNotHoldUpAVoid(t *testing.T) {
+	r := start(t, 1)
+	a, b := r.replicas[0], r.replicas[1]
+	r.replicas[2].Stop()
+	c := r.successor(r.replicas[2], 1, 0)
+	c.Manifests = &deafLog{Log: r.log}
+	r.restart(c)
+	tokens := r.spend(first, 5)
+	r.wipe(a)
+	r.wipe(b)
+	r.restart(a, b)
+	r.refuses(r.gateway, first, problem.TokenExpired, tokens...)
+	r.spend(rotate(r.log), 5)
+}
+
+// Their predecessors may still run, and would be a quorum that no spender refuses.
+func TestAQuorumOfUnlistedReplacementsOfTheLastReleaseHoldsUpAVoid(t *testing.T) {
+	r := start(t, 1)
+	a := r.replicas[0]
+	r.spend(first, 5)
+	r.wipe(a)
+	var others []*ledgertest.Replica
+	for _, replica := range r.replicas[1:] {
+		replica.Stop()
+		others = append(others, r.successor(replica, 1, 0))
+	}
+	for _, replica := range others {
+		replica.Manifests = &deafLog{Log: r.log}
+		replica.Start()
+	}
+	a.Start()
+	r.awaitUnready(a, "waiting for the log to list generation 1 of "+others[1].Config.Name)
+}
+
 // A client that follows no log reads no list of replacements, and so plays a gateway of dd575e06. journal/lost-data-that-stays.md says why this is left.
 func TestKnownIssueAGatewayOfTheLastReleaseSpendsAgainOnAReplacedQuorum(t *testing.T) {
 	r := start(t, 1)

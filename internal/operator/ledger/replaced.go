@@ -24,18 +24,33 @@ func (s *server) reportMachine(ctx context.Context, control Controller, m *manif
 
 // checkListed returns an error unless m lists the replica's machine and those of the peers that it has copied.
 // Every quorum of older machines then has one that spenders refuse, or one that has met the new runs.
+// A replacement that the last release runs never reports itself. Such peers may stay unlisted while a quorum is listed, which is enough for that.
 func (s *server) checkListed(r *core.Replica, m *manifest.Manifest) error {
 	if m == nil || !slices.ContainsFunc(m.Ledger, func(e manifest.LedgerEpoch) bool { return slices.Contains(e.Shards, s.cfg.Shard.ID) }) {
 		return nil // the log lists no machine of a shard that is not to be used
 	}
 	listed, machines := replacements.In(m), r.State().Machines
 	copied, _ := r.Doubt()
+	var unlisted error
+	agreeing := 0
 	for i, e := range s.cfg.Shard.Replicas {
-		if (i == s.index || copied[i] != 0) && listed.Machine(s.cfg.Shard.ID, e.Name) != machines[i] {
-			return fmt.Errorf("most of the shard's disks are new or damaged; waiting for the log to list generation %d of %s", machines[i].Generation, e.Name)
+		if i != s.index && copied[i] == 0 {
+			continue
+		}
+		logged := listed.Machine(s.cfg.Shard.ID, e.Name)
+		if logged == machines[i] {
+			agreeing++
+			continue
+		}
+		unlisted = fmt.Errorf("most of the shard's disks are new or damaged; waiting for the log to list generation %d of %s", machines[i].Generation, e.Name)
+		if i == s.index || machines[i].Replacement != 0 || logged.Generation >= machines[i].Generation {
+			return unlisted
 		}
 	}
-	return nil
+	if agreeing >= s.cfg.Shard.shape().Quorum() {
+		return nil
+	}
+	return unlisted
 }
 
 // A listing is the replacements of one manifest.
