@@ -201,8 +201,8 @@ func TestOnlyANewDeviceGetsABudget(t *testing.T) {
 
 func TestNewerStateIsLeftAlone(t *testing.T) {
 	newer := sealed([]byte{version + 1})
-	m := &Memory{records: []record{{StateRecord, newer}}}
-	if _, err := Read(t.Context(), m); !errors.Is(err, problem.UpdateApp) || !bytes.Equal(m.records[0].data, newer) {
+	m := &Memory{records: map[string][]byte{StateRecord: newer}}
+	if _, err := Read(t.Context(), m); !errors.Is(err, problem.UpdateApp) || !bytes.Equal(m.records[StateRecord], newer) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -174,7 +174,7 @@ func TestARestoreOfTheChangedFilesRefillsNoRedraws(t *testing.T) {
 
 func TestAnOlderVersionsStateKeepsItsBudget(t *testing.T) {
 	data, err := os.ReadFile("testdata/state-v1")
-	s := &Memory{records: []record{{StateRecord, data}}}
+	s := &Memory{records: map[string][]byte{StateRecord: data}}
 	for range 2 {
 		if st, readErr := Read(t.Context(), s); err != nil || readErr != nil || st.Draws.Budget != sampleOfVersion1().Draws.Budget {
 			t.Fatalf("got %+v, %v, %v", st, err, readErr)
@@ -232,7 +232,7 @@ func TestAnOlderVersionsFolderKeepsItsBudgetUnlessItIsRestored(t *testing.T) {
 func TestVersion1OfTheStampStillOpens(t *testing.T) {
 	st := NewState()
 	st.Stamp = 0x0102
-	s := &Memory{records: []record{{StateRecord, st.Marshal()}, {stampRecord, []byte{1, 0, 0, 0, 0, 0, 0, 1, 2}}}}
+	s := &Memory{records: map[string][]byte{StateRecord: st.Marshal(), stampRecord: {1, 0, 0, 0, 0, 0, 0, 1, 2}}}
 	if got, err := Read(t.Context(), s); err != nil || got.Draws.Budget != draw.MaxBudget {
 		t.Fatalf("got %+v, %v", got, err)
 	}

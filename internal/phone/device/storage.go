@@ -26,12 +26,7 @@ type Storage interface {
 // Memory is a Storage that lasts as long as the process. The zero Memory is a new device.
 type Memory struct {
 	mu      sync.Mutex
-	records []record
-}
-
-type record struct {
-	name string
-	data []byte
+	records map[string][]byte
 }
 
 // Lock implements Storage.
@@ -41,23 +36,13 @@ func (m *Memory) Lock() error { m.mu.Lock(); return nil }
 func (m *Memory) Unlock() error { m.mu.Unlock(); return nil }
 
 // Load implements Storage.
-func (m *Memory) Load(name string) ([]byte, error) {
-	for _, r := range m.records {
-		if r.name == name {
-			return r.data, nil
-		}
-	}
-	return nil, nil
-}
+func (m *Memory) Load(name string) ([]byte, error) { return m.records[name], nil }
 
 // Save implements Storage.
 func (m *Memory) Save(name string, data []byte) error {
-	for i := range m.records {
-		if m.records[i].name == name {
-			m.records[i].data = data
-			return nil
-		}
+	if m.records == nil {
+		m.records = map[string][]byte{}
 	}
-	m.records = append(m.records, record{name, data})
+	m.records[name] = data
 	return nil
 }
