@@ -143,8 +143,12 @@ func (c *Call) draw() {
 		wait    time.Duration
 		alarmed bool
 		l       lot
+		home    = c.route.region.Home
 	)
 	c.updateDraws(func(now Time, draws *draw.State, stored *Snapshot) {
+		if c.route.region.Home != home {
+			return // The Machine must look again, since the wallet may have no token for the new region.
+		}
 		if l = c.drawable(now, stored); l.from != nil {
 			own := draws.In(l.Pool())
 			if alarmed = own.Alarm.Raised(); c.seat.offShift && c.device.offShift(l.Snapshot, own.Held, l.drawable.Time()) {

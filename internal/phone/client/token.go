@@ -25,6 +25,7 @@ type taken struct {
 type purse struct {
 	// empty and firstContact are as in call.Stock.
 	empty, firstContact bool
+	reviewed            pool.Tag // the region that empty speaks of
 
 	last device.Token // the latest that the call was given
 	// spare was taken in an earlier write, so that TakeToken needs none of its own.
@@ -49,9 +50,10 @@ func (r *run) HasToken(st *device.State, m *manifest.Manifest) bool {
 	return wallet.Usable(&device.Wallet{Tokens: st.Wallet.Tokens}, m, r.home()) > 0
 }
 
-// Stock implements call.Driver.
-func (p *purse) Stock() call.Stock {
-	return call.Stock{Empty: p.empty, Spare: p.spare != nil, FirstContact: p.firstContact}
+// Stock implements call.Driver. What the call has or has seen for another region counts for nothing.
+func (r *run) Stock() call.Stock {
+	spare := r.spare != nil && wallet.HomeOf(r.spare.Token) == r.home()
+	return call.Stock{Empty: r.empty || r.reviewed != r.home(), Spare: spare, FirstContact: r.firstContact}
 }
 
 // review notes what an update finds in the wallet, and takes a token if one is wanted and may be used now. v may be nil.
@@ -59,7 +61,7 @@ func (r *run) review(st *device.State, v *view.Verified, now time.Time) *taken {
 	p := &r.purse
 	// While the alarm is raised, a failure of the account must not be mistaken for another unanswered draw.
 	p.firstContact = st.Wallet.Used == 0 && !st.Draws.Alarm.Raised()
-	p.empty = wallet.Empty(&st.Wallet)
+	p.empty, p.reviewed = wallet.Empty(&st.Wallet), r.home()
 	if v == nil {
 		return nil
 	}

@@ -146,3 +146,45 @@ func TestKnownIssueAQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat(t
 		known.Issue(t, p.count(client.Paid) > 1, "it paid %d times", p.count(client.Paid))
 	})
 }
+
+// A probe ends the first region's loss while the question, which has taken a token of the second, waits for its view.
+func TestAnotherRegionsTokenLuresNoQuestionToDeadIssuers(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(_ *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answerIn("eu", "before")
+		time.Sleep(5 * time.Minute)
+		p.intercept(func(req *http.Request) (*http.Response, error) {
+			if slices.Contains(f.Machines(1), req.URL.Host) {
+				time.Sleep(150 * time.Millisecond)
+			} else if req.URL.Path == token.RequestPath {
+				return refuseConnection(req)
+			}
+			return nil, nil
+		})
+		p.change(func(st *device.State) { st.Wallet.Tokens = nil })
+		p.emptyBudget()
+		for n := range 12 {
+			p.answerIn("us", fmt.Sprint(n))
+			time.Sleep(12 * time.Second)
+		}
+	})
+}
+
+// journal/bugs/live-relays-lure-phones-back.md says why this is left.
+func TestKnownIssueARegionWithoutNodesThatStaysListedCostsARedrawAtEachReturn(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answerIn("eu", "before")
+		p.rewire(func() {
+			f.Gateway = func(r fabrictest.Request) error {
+				if int(r.Seat) < euAndUS[0].Seats {
+					return problem.Unavailable // A gateway blames no seat of a pool that is dead.
+				}
+				return nil
+			}
+		})
+		for n := range 6 {
+			p.answerIn("us", fmt.Sprint(n))
+			time.Sleep(20 * time.Second)
+		}
+		known.Issue(t, p.count(client.Paid) > 1, "it paid %d times in two minutes", p.count(client.Paid))
+	})
+}
