@@ -18,7 +18,7 @@ type Mark [8]byte
 type Turn struct {
 	User []byte // the message's content, in an encoding that is the same in every request
 	Text string // its words alone, with a line break between parts
-	// Replied reports that another message follows, and Answer is the text of the assistant's.
+	// Replied reports that somebody has spoken since, and Answer is the text of the assistant's.
 	Replied bool
 	Answer  string
 	// Unprompted says that User holds the system messages, since the assistant spoke first. Only the first turn may be.
@@ -99,15 +99,8 @@ func (m Mark) mayBe(other Mark) bool { return m == other || m == Mark{} || other
 
 func (c Content) named() bool { return c.name != hash{} }
 
-// newest returns the index of the last earlier turn that has an answer, or else of the last.
-func (c Content) newest() int {
-	for i, turn := range slices.Backward(c.earlier) {
-		if turn.replied {
-			return i
-		}
-	}
-	return len(c.earlier) - 1
-}
+// newest returns the index of the last earlier turn.
+func (c Content) newest() int { return len(c.earlier) - 1 }
 
 // A marker makes marks under a device's key.
 type marker func(hash) Digest
@@ -168,6 +161,11 @@ func (s *State) loneAnswerMark(c Content, answer string) Mark {
 // answerMarks returns the marks that a chat would have if it had just given a request's newest earlier answer.
 func (s *State) answerMarks(c Content) []Mark {
 	turn := c.earlier[c.newest()]
+	for _, earlier := range c.earlier {
+		if earlier.letters > 0 { // An app may send several messages of the user's for one answer.
+			turn = earlier
+		}
+	}
 	marks := s.marks(turn.answers)
 	if !turn.unprompted {
 		return marks

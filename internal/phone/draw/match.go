@@ -45,7 +45,7 @@ const (
 type history struct {
 	turns []earlierTurn
 	clues map[Mark][]turnClue
-	// newest is the last turn that has an answer. message is the mark of its user's message, and answers those of its answer alone.
+	// newest is the last turn, and message the mark of its user's message. answers are those of the last answer alone.
 	newest  int
 	message Mark
 	answers []Mark

@@ -71,8 +71,7 @@ type earlierTurn struct {
 	answer               hash   // the answer alone, however short
 	answers              []hash // the same if it is long, as it may have come before the app added to it
 	letters              int    // of the answer, up to its first opening that has any
-	replied              bool
-	telling              bool // no seat could have prompted the user's message: it is the first, or long
+	telling              bool   // no seat could have prompted the user's message: it is the first, or long
 	unprompted           bool
 }
 
@@ -80,7 +79,7 @@ func lookUp(turn Turn, user hash, first bool) earlierTurn {
 	paired := answerHashes(user, turn.Answer)
 	t := earlierTurn{
 		whole: paired[len(paired)-1], opening: paired[len(paired)-2], open: openHash(user),
-		message: messageHash(user), replied: turn.Replied, telling: first || len(turn.User) >= leastTelling,
+		message: messageHash(user), telling: first || len(turn.User) >= leastTelling,
 		unprompted: turn.Unprompted,
 		letters:    len(letters(turn.Answer, openings[1])),
 	}

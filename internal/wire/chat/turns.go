@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 )
@@ -13,7 +14,7 @@ type Turn struct {
 	Text string
 	// Answer is the text of all the assistant's messages before the next turn.
 	Answer string
-	// Followed says that some message comes after the user's. The last turn is followed when the app returns a tool's result.
+	// Followed says that somebody has spoken since, as when the app returns a tool's result. A system message or a blank answer is no speech.
 	Followed bool
 	// Unprompted says that User holds the system messages, since no user has spoken yet.
 	Unprompted bool
@@ -25,15 +26,20 @@ func (r *Request) Turns() []Turn {
 	var turns []Turn
 	if rest := r.Messages[r.firstSpoken():]; len(rest) == 0 || rest[0].Role == Assistant {
 		system := append([]byte("\x00system\x00"), r.System()...)
-		turns = append(turns, Turn{User: system, Answer: answerIn(rest), Followed: len(rest) > 0, Unprompted: true})
+		turns = append(turns, Turn{User: system, Answer: answerIn(rest), Followed: slices.ContainsFunc(rest, speaks), Unprompted: true})
 	}
 	for i, m := range r.Messages {
 		if m.Role == User {
 			rest := r.Messages[i+1:]
-			turns = append(turns, Turn{User: m.Content.identity(), Text: m.Content.words(), Answer: answerIn(rest), Followed: len(rest) > 0})
+			turns = append(turns, Turn{User: m.Content.identity(), Text: m.Content.words(), Answer: answerIn(rest), Followed: slices.ContainsFunc(rest, speaks)})
 		}
 	}
 	return turns
+}
+
+func speaks(m Message) bool {
+	blank := m.Role == Assistant && len(m.ToolCalls) == 0 && len(bytes.TrimSpace(m.Content.Append(nil))) == 0
+	return !blank && m.Role != System && m.Role != Developer
 }
 
 // System returns the content of the messages that come before any of the user's or the assistant's.
