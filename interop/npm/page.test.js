@@ -43,6 +43,7 @@ test("an answer that is stopped, cut or reloaded leaves only its question, in th
     ["endless, stopped", () => begun().then(() => page.getByRole("button", { name: "Stop" }).click())],
     [`cut${" word".repeat(200)}`, () => page.getByText("interrupted:").waitFor()],
     ["limit", () => page.getByText("truncated:").waitFor()],
+    ["filtered", () => page.getByText("stopped before the answer's end").waitFor()],
     ["endless, reloaded", () => begun().then(() => page.reload())],
   ]);
   for (const [question, end] of endings) {

@@ -92,7 +92,9 @@ async function* textOf(response) {
       const event = JSON.parse(line.slice("data:".length));
       if (event.error) throw new Error(event.error.message);
       const choice = event.choices?.[0];
-      if (choice?.finish_reason === "length") throw new Error("truncated: the answer was longer than the model may write. Ask for less.");
+      const reason = choice?.finish_reason;
+      if (reason === "length") throw new Error("truncated: the answer was longer than the model may write. Ask for less.");
+      if (reason && reason !== "stop") throw new Error("truncated: the model stopped before the answer's end.");
       yield choice?.delta?.content ?? "";
     }
   }

@@ -5,7 +5,7 @@
 // One that starts with "cut" stops halfway, and one with "endless" goes on until
 // it is cancelled. "working" gets the number of other answers being written.
 // "crash" ends the server, and after "hang" it answers nothing. "limit" is cut
-// at the limit of tokens, and "think" gets only reasoning. "call ARGUMENTS" calls the first tool.
+// at the limit of tokens, "filtered" by a filter, and "think" gets only reasoning. "call ARGUMENTS" calls the first tool.
 // "too long" is refused as a request that exceeds the context window.
 // With --defect it "fails" every answer after the first word, "crawls" at 3 s a word, or "garbles" the words. After "slow down" it crawls too.
 // It locks any file that $DEVICE names, as a real server fills a GPU, and exits if another server of its seat has.
@@ -136,8 +136,11 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 		panic(http.ErrAbortHandler)
 	}
 	reason := "stop"
-	if text == "limit" {
+	switch text {
+	case "limit":
 		reason = "length"
+	case "filtered":
+		reason = "content_filter"
 	}
 	fmt.Fprintf(w, "data: {\"choices\":[{\"finish_reason\":%q}],\"usage\":{\"prompt_tokens\":%d}}\n\ndata: [DONE]\n\n", reason, len(fmt.Sprint(req.Messages)))
 }
