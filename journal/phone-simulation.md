@@ -15,7 +15,7 @@ faults of regions and seats, moved seats and models, restarts, failing sign-ins,
 4. `offline` and `steering-suspected` are said only with cause.
 
 Its servers are stand-ins, so a story takes 20 ms of CPU, where a short one with the real servers takes over 100. The victim tests keep the real ones.
-The first rule allows one more redraw for each pool that the call has paid to enter, which gives views and cannot answer. It owes nothing while another dead seat is listed, or the phone has no signal.
+The first rule allows one more redraw for each pool that the call has paid to enter, which gives views and cannot answer. It owes nothing to a call that has drawn a dead seat which is still listed, or while the phone has no signal.
 Draws and jitter stay random, so a seed need not fail twice, and a failure prints its story. The stand-ins never report a shortage of nodes.
 
 ## What it found
@@ -49,9 +49,10 @@ We narrowed them four times, and later looked at each again.
 
 An independent reading, by a model, found more:
 
-- The spare redraw excuses real strandings. Seed 2218 without it is now a known issue.
-- A call that ended in `steering-suspected` is owed nothing. 5,000 seeds passed without that excuse, but no long run has.
-- One listed dead seat cancels the debt even beside a sound pool. Without that excuse 5,000 seeds passed, but four of under 12,000 fresh ones were stranded: 9002285, 9006263, 9006862 and 9010865. In the first, the chat's only redraw meets that seat. So the excuse stays.
+- The spare redraw excuses real strandings. Seed 2218 without it is now a known issue. Only a request that names a seat shows that such a pool is dead, and to draw again for nothing would let servers choose among draws.
+- A call that ended in `steering-suspected` was owed nothing. That excuse is gone.
+- One listed dead seat cancelled the debt even beside a sound pool. Without that excuse 5,000 seeds passed, but four of under 12,000 fresh ones were stranded: 9002285, 9006263, 9006862 and 9010865. In the three that failed again, the chat's one overdraft draws that seat.
+  A uniform draw cannot avoid it, and a second overdraft at once would break the rule that each move restarts the ten minutes. So the excuse now holds only for a call that did draw such a seat, and seed 9006862 without it is a known issue.
 - After a swap of models, nothing checks a chat whose first choice changed, or later turns of one whose first draw was not free.
 - The fourth rule does not count a region that only refuses as answering. A story's count of failures is never reset, so after enough of them every alarm passes.
 

@@ -50,28 +50,34 @@ func (s *story) answers(seat uint32, model string, at time.Time) bool {
 	return s.allows(seat, model, at) && !s.dead[seat] && s.works(s.poolOf(seat).Region) && slices.Contains(s.allowed, s.poolOf(seat).Region)
 }
 
-// prospects reports whether some allowed pool is sure to answer a chat. A dead seat that stays listed may be drawn
-// any number of times, unless it is the chat's own and one move is enough.
-func (s *story) prospects(c *chat, at time.Time) (sure, ownIsDead bool) {
+// prospects reports whether some allowed pool works, and lists no dead seat but the chat's own.
+func (s *story) prospects(c *chat, at time.Time) bool {
 	m := s.Log.Manifest()
 	for _, p := range s.table.Pools {
 		if p.Models[0] != c.model || !slices.Contains(s.allowed, p.Region) || s.spare(p, at) < 0 || !s.works(p.Region) {
 			continue
 		}
+		sound := true
 		for seat := range p.Under(m, at).LiveSeats(m) {
-			if s.dead[uint32(seat)] && (c.used.IsZero() || uint32(seat) != c.seat) {
-				return false, false
-			}
-			ownIsDead = ownIsDead || s.dead[uint32(seat)]
+			sound = sound && (!s.dead[uint32(seat)] || !c.used.IsZero() && uint32(seat) == c.seat)
 		}
-		sure = true
+		if sound {
+			return true
+		}
 	}
-	return sure, ownIsDead
+	return false
+}
+
+// drewDead reports whether a call has drawn a seat that is dead and still listed. Nothing could have told the phone.
+func (s *story) drewDead(draws []client.Draw) bool {
+	return !s.noExcuses && slices.ContainsFunc(draws, func(d client.Draw) bool {
+		return s.dead[d.Seat] && d.Kind != client.LaterTurn && d.Kind != client.Remembered
+	})
 }
 
 // traps counts the pools that a call has paid to enter, whose relays answer and which cannot. Only asking there shows that.
 func (s *story) traps(draws []client.Draw) int {
-	if s.trapsAreFree {
+	if s.noExcuses {
 		return 0
 	}
 	entered := map[string]bool{}
@@ -124,7 +130,7 @@ func (s *story) goOn() {
 	funds, before, began := s.stock(full), *c, s.now()
 	code, owed := s.turn(c, funds)
 	s.require(code == "" || !owed, "an open chat that could pay failed beside a sound pool")
-	if sure, _ := s.prospects(c, began); code == "" || !sure || !s.undisturbed || !full || c.moves != before.moves {
+	if code == "" || !s.prospects(c, began) || !s.undisturbed || !full || c.moves != before.moves {
 		return
 	}
 	s.pause()
@@ -140,15 +146,14 @@ func (s *story) goOn() {
 func (s *story) turn(c *chat, funds int) (_ blindlot.Code, owed bool) {
 	before, began, drawn := *c, s.now(), len(s.draws)
 	isOwed := func(at time.Time) bool {
-		sure, ownIsDead := s.prospects(&before, at)
 		traps := s.traps(s.draws[drawn:])
-		canPay := funds >= (1+traps)*draw.Unit && before.moves+traps < draw.MaxMoves && (traps == 0 || !ownIsDead)
-		return sure && canPay || !before.used.IsZero() && s.answers(before.seat, c.model, at)
+		canPay := funds >= (1+traps)*draw.Unit && before.moves+traps < draw.MaxMoves && !s.drewDead(s.draws[drawn:])
+		return s.prospects(&before, at) && canPay || !before.used.IsZero() && s.answers(before.seat, c.model, at)
 	}
 	ctx, cancel := context.WithCancel(blindlot.WithChat(blindlot.WithModel(context.Background(), c.model), c.name))
 	defer cancel()
 	limit := pick(s.dice, 0, deadline)
-	if sure, _ := s.prospects(c, began); !sure && !isOwed(began) {
+	if !s.prospects(c, began) && !isOwed(began) {
 		limit = deadline / 5 // Calls that must fail would take most of a run's time.
 	}
 	if limit > 0 {
@@ -177,7 +182,7 @@ func (s *story) turn(c *chat, funds int) (_ blindlot.Code, owed bool) {
 		s.failures++
 		s.checkError(code, hadSignal)
 	}
-	return code, s.undisturbed && code != blindlot.SteeringSuspected && throughout(isOwed)
+	return code, s.undisturbed && throughout(isOwed)
 }
 
 // disturb may give the next call trouble of the phone's own, until calm is called. A sleep is no excuse for a failure.

@@ -65,18 +65,26 @@ func TestKnownIssueAChatRunsOutOfTimeAtTwoRegionsSilentIssuers(t *testing.T) {
 	known.Issue(t, fails, "the chat's 30 s end before it is answered in the third region")
 }
 
-func TestKnownIssueAChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer(t *testing.T) {
+func TestKnownIssueAChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer(t *testing.T) { strands(t, 2218) }
+
+func TestKnownIssueAChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed(t *testing.T) {
+	strands(t, 9006862)
+}
+
+// strands plays a story without the rules' excuses, until its draws fall so that a chat is stranded.
+func strands(t *testing.T, seed uint64) {
 	tokens()
+	const stranded = "an open chat is stranded after ten minutes"
 	var broken string
-	for try := 0; try < 20 && broken == ""; try++ {
+	for try := 0; try < 400 && broken != stranded; try++ {
 		synctest.Test(t, func(*testing.T) {
-			s := newStory(2218)
-			s.trapsAreFree = true
+			s := newStory(seed)
+			s.noExcuses = true
 			s.play()
 			broken = s.broken
 		})
 	}
-	known.Issue(t, broken == "an open chat is stranded after ten minutes", "the rule broken is %q", broken)
+	known.Issue(t, broken == stranded, "the rule broken is %q", broken)
 }
 
 func keepsTheRules(t *testing.T, seed int) bool {
@@ -124,7 +132,7 @@ type story struct {
 	swapped      bool   // any models
 	movedSeat    bool   // which changes the shifts
 	everHadFault bool
-	trapsAreFree bool // one redraw must be enough, whatever pools a call enters
+	noExcuses    bool // one redraw must be enough, whatever pools a call enters and whatever seats it draws
 }
 
 // A chat is a named one that has had a seat.
