@@ -43,7 +43,7 @@ func hasMedia(m chat.Message) bool {
 func dropEmptyPrefill(r *chat.Request, _ *terms) error {
 	given := len(r.Messages)
 	for end := given - 1; end > 0; end-- {
-		if last := r.Messages[end]; last.Role != chat.Assistant || hasContent(last) || last.ReasoningContent != "" || len(last.ToolCalls) > 0 {
+		if last := r.Messages[end]; last.Role != chat.Assistant || wordsOf(last) != "" || hasMedia(last) || last.ReasoningContent != "" || len(last.ToolCalls) > 0 {
 			break
 		}
 		r.Messages = r.Messages[:end]

@@ -42,7 +42,8 @@ func TestABlankLastMessageMixesNoReasoningWithTheAnswer(t *testing.T) {
 	const answer, reasoned = "Take 5 mg.", "Hm.\n</think>\n\nTake 5 mg."
 	s := speakerOf(t, templateWith(jsonCall, `{{ '<think>\n' }}`), []string{answer, reasoned})
 	for fields, text := range map[string]string{
-		`"content":""`: reasoned,
+		`"content":""`:                                                  reasoned,
+		`"content":[{"type":"text","text":""}]`:                         reasoned,
 		`"content":""},{"role":"assistant","content":""`:                reasoned,
 		`"reasoning_content":"a","content":""`:                          reasoned,
 		`"reasoning_content":"a","content":"\n"`:                        answer,

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/photo"
 )
 
@@ -152,6 +153,17 @@ func TestAProgressiveJPEGWithRestartMarkersPasses(t *testing.T) {
 	if err = errors.Join(err, newEasels().redraw(t.Context(), &p, true, maxGrowth)); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestKnownIssueASidewaysProgressiveJPEGWithRestartMarkersIsRejected(t *testing.T) {
+	file, err := os.ReadFile("testdata/progressive-with-restarts.jpg")
+	p, cleanErr := photo.Clean(file)
+	if err = errors.Join(err, cleanErr); err != nil {
+		t.Fatal(err)
+	}
+	p.Orientation = 6
+	err = newEasels().redraw(t.Context(), &p, true, maxGrowth)
+	known.Issue(t, err != nil, "the photo got %v", err)
 }
 
 func TestRedrawingStopsAtItsLimitOfBytes(t *testing.T) {
