@@ -32,8 +32,8 @@ WORKLOADS ?= workloads
 DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules hostile-hardware departures dead-relays short)
 
 # Each fuzz test is a target, such as fuzz/internal/wire/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
-# It is a count of inputs, since with a time Go 1.26 now and then fails a sound test at the deadline (go.dev/issue/75804).
-FUZZTIME ?= 100000x
+# Go 1.26 now and then fails a sound one with "context deadline exceeded" as its time ends, and saves no input (go.dev/issue/75804).
+FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
 .PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments
