@@ -59,6 +59,9 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 	}
 	for i, s := range p.Seats {
 		if !p.inService(i) {
+			if s.Move == restarting && p.atStake(i) && p.awaited(i) {
+				b.unproven++
+			}
 			continue
 		}
 		zone, listed := p.health(i).Zone, s.State != manifest.Out && !p.sick(i)

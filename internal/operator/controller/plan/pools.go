@@ -205,9 +205,9 @@ func (f *Fleet) GiveFirstReleases() {
 		return
 	}
 	for part := range f.Each() {
-		current := part.Measurement(part.Current)
+		current, isNew := part.Measurement(part.Current), part.Current == 0
 		// Publish gives the fleet's very first release to every seat, whichever pool it is for.
-		if part.Current == 0 || part.Rollout == nil && !part.Pool.Lists(current) && drafting.AnyPoolLists(f.approved, current) {
+		if isNew || part.Rollout == nil && !part.Pool.Lists(current) && drafting.AnyPoolLists(f.approved, current) {
 			for _, release := range part.Pool.Releases {
 				if id := f.Find(release); part.Usable(id) {
 					part.Current = id
@@ -215,8 +215,12 @@ func (f *Fleet) GiveFirstReleases() {
 			}
 		}
 		for i := range part.Seats {
-			if s := &part.Seats[i]; s.Release == 0 && s.Hold != api.Retire {
+			switch s := &part.Seats[i]; {
+			case s.Hold == api.Retire:
+			case s.Release == 0:
 				s.Release = part.Current
+			case isNew && part.Current != 0: // it has come from another pool
+				*s = part.joined(part.number(i), *s)
 			}
 		}
 	}

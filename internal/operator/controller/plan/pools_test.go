@@ -33,7 +33,7 @@ type pooled struct {
 	dead     manifest.Roster
 	bad      attest.Measurement
 	cut      bool   // gateways reach no seat
-	least    [2]int // live seats of each pool
+	least [3]int // live seats of each pool
 	// earlierLog has an earlier release write the manifests.
 	earlierLog bool
 	excused    int // times that scale found a seat restarting before its drain was over
@@ -62,7 +62,7 @@ func newPooled(t *testing.T) *pooled {
 	w.approve(func(t *pool.Table) {
 		t.Pools[0].Releases, t.Pools[1].Releases = []attest.Measurement{releaseA, releaseB}, []attest.Measurement{releaseC, releaseD}
 	})
-	w.least = [2]int{30, 10}
+	w.least = [3]int{30, 10}
 	return w
 }
 
@@ -252,6 +252,17 @@ func TestSeatsGetTheReleaseOfANewPoolThatHasHadNoRollout(t *testing.T) {
 		w.run(2 * time.Minute)
 		w.want(0, releaseA, 32)
 	}
+}
+
+func TestSeatsGetTheReleaseOfThePoolThatIsMadeForThem(t *testing.T) {
+	w := newPooled(t)
+	w.approve(func(t *pool.Table) {
+		t.Pools[0].Roster = seatsFrom(0, 24)
+		t.Pools = append(t.Pools, pool.Pool{Name: "trial", Models: []string{"c"}, Roster: seatsFrom(24, 30), Releases: []attest.Measurement{releaseA, releaseB}, LeastLive: 1})
+	})
+	w.run(2 * time.Minute)
+	w.want(2, releaseB, 6)
+	w.want(0, releaseA, 24)
 }
 
 func TestARestoreKeepsThePoolOfASeatThatIsInNoRoster(t *testing.T) {

@@ -30,7 +30,7 @@ var days = flag.Int("shift-schedules", 60, "how many schedules TestPoolsAndShift
 //  5. A step with no news writes nothing.
 func TestPoolsAndShiftsUnderRandomOrders(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{5013, 5196} // each has shown a bug
+	seeds := []uint64{5013, 5196, 41000330} // each has shown a bug
 	for seed := range uint64(*days) {
 		seeds = append(seeds, *firstSeed+seed)
 	}

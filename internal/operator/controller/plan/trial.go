@@ -155,7 +155,7 @@ func (p *step) overdue(i int) bool {
 	case s.Move == restarting:
 		return p.launching(s) > p.Limits.Restart
 	default:
-		return s.Proving && h.Heard && (s.State == manifest.Out && p.since(s) > p.Limits.Restart || h.Down() && h.For > p.Limits.Restart)
+		return s.Proving && h.Heard && (s.State == manifest.Out && p.inService(i) && p.since(s) > p.Limits.Restart || h.Down() && h.For > p.Limits.Restart)
 	}
 }
 
