@@ -95,10 +95,15 @@ func NoteBatch(ctx context.Context, s Storage, change func(*Refills)) error {
 }
 
 func updateRefills(s Storage, change func(*Refills)) error {
-	r, err := loadRefills(s)
+	stored, err := s.Load(refillsRecord)
 	if err != nil {
 		return err
 	}
+	var r Refills
+	if len(stored) == 0 || stored[0] != refillsVersion || json.Unmarshal(stored[1:], &r) != nil {
+		r = Refills{}
+	}
+	r.Restored = r.Batch != 0 && r.Batch != batchStamp(s)
 	old, err := json.Marshal(r)
 	if err != nil {
 		return err
@@ -109,15 +114,6 @@ func updateRefills(s Storage, change func(*Refills)) error {
 		return err
 	}
 	return s.Save(refillsRecord, append([]byte{refillsVersion}, data...))
-}
-
-func loadRefills(s Storage) (r Refills, err error) {
-	data, err := s.Load(refillsRecord)
-	if err != nil || len(data) == 0 || data[0] != refillsVersion || json.Unmarshal(data[1:], &r) != nil {
-		return Refills{}, err
-	}
-	r.Restored = r.Batch != 0 && r.Batch != batchStamp(s)
-	return r, nil
 }
 
 // batchStamp returns a number that no copy of a Dir's batchRecord shares, or zero.

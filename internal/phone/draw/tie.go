@@ -288,17 +288,14 @@ func (t *Tie) unanswered() int {
 }
 
 func (t *Tie) question(d Digest) *Question {
-	for i := range t.Questions {
-		if t.Questions[i].Digest == d {
-			return &t.Questions[i]
-		}
-	}
-	return nil
+	return t.first(func(q Question) bool { return q.Digest == d })
 }
 
 // second returns the chat's second turn if that has had no answer.
-func (t *Tie) second() *Question {
-	if i := slices.IndexFunc(t.Questions, func(q Question) bool { return q.Second }); i >= 0 {
+func (t *Tie) second() *Question { return t.first(func(q Question) bool { return q.Second }) }
+
+func (t *Tie) first(test func(Question) bool) *Question {
+	if i := slices.IndexFunc(t.Questions, test); i >= 0 {
 		return &t.Questions[i]
 	}
 	return nil
