@@ -13,8 +13,9 @@ func (s *State) chatOf(c Content) *Tie {
 		return nil
 	}
 	var (
-		best *Tie
-		most likeness
+		best   *Tie
+		most   likeness
+		goneOn []*Tie // from the request's very answer
 	)
 	h, sender := s.history(c), s.sender(c)
 	for i := range s.Ties {
@@ -25,6 +26,16 @@ func (s *State) chatOf(c Content) *Tie {
 		like, continues := h.compare(tie, s.Clock)
 		if continues && (best == nil || cmp.Or(like.compare(most), cmp.Compare(tie.ID, best.ID)) > 0) {
 			best, most = tie, like
+		}
+		if slices.Contains(tie.Marks, h.kept) {
+			goneOn = append(goneOn, tie)
+		}
+	}
+	// A second turn that is edited or regenerated passes over the older chats that were given other answers, as it did at first.
+	// If several chats have gone on from its answer, the app may have written that, and a seat could attract chats by giving it.
+	if len(goneOn) == 1 && most.turns == 1 && most.whole+most.guesses == 0 && !slices.Contains(h.answers, best.Answer) && goneOn[0].ID > best.ID {
+		if like, continues := h.compare(goneOn[0], s.Clock); continues && like.whole > 0 && like.system >= most.system {
+			return goneOn[0]
 		}
 	}
 	return best

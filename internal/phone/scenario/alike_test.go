@@ -105,26 +105,100 @@ func TestKnownIssueMessagesThatTheAppWritesForTheAssistantPartOrJoinChats(t *tes
 	}
 }
 
-// journal/bugs/regenerated-turn-visits-old-seats.md says why this is left.
-func TestKnownIssueARegeneratedSecondTurnGoesToChatsThatOpenedAlike(t *testing.T) {
-	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		opening, answer := says("user", "Check my symptoms"), ""
-		f.Engine = func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
-			return reply(q, write, answer)
-		}
-		for n := range 8 {
-			p.fillWallet()
-			answer = fmt.Sprint(n, " is what I make of it")
-			p.send(opening)
-			p.settle()
-		}
-		history, seats := []message{opening, says("assistant", answer), says("user", "since Monday")}, map[uint32]bool{}
-		for range 8 {
-			p.fillWallet()
-			p.send(history...)
-			p.settle()
-			seats[p.seals[len(p.seals)-1].Seat] = true
-		}
-		known.Issue(t, len(seats) > 1, "one turn met %d seats", len(seats))
+// A buttonApp opens all its chats with the same words.
+type buttonApp struct{ *phone }
+
+var buttonWords = says("user", "Check my symptoms")
+
+// ask sends the button's words and any later messages, and returns the seat that gave the answer.
+func (a *buttonApp) ask(answer string, later ...message) uint32 {
+	a.fabric.Engine = func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+		return reply(q, write, answer)
+	}
+	a.fillWallet()
+	if err := a.send(append([]message{buttonWords}, later...)...); err != nil {
+		a.t.Fatal(err)
+	}
+	a.settle()
+	return a.seals[len(a.seals)-1].Seat
+}
+
+func (a *buttonApp) goOn(kept, words string) uint32 {
+	return a.ask("Very well.", says("assistant", kept), says("user", words))
+}
+
+func TestARegeneratedSecondTurnKeepsItsSeat(t *testing.T) {
+	for name, start := range map[string]string{
+		"unlike answers":           "",
+		"answers that start alike": "I would be glad to help you with your symptoms, and here is what I make of them so far. ",
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+				app := &buttonApp{phone: p}
+				var seats []uint32
+				answer := func(n int) string { return fmt.Sprint(start, n, " is the number") }
+				for n := range 8 {
+					seats = append(seats, app.ask(answer(n)))
+				}
+				for n := range 8 {
+					if seat := app.goOn(answer(7), fmt.Sprint("for ", n/2, " days")); seat != seats[7] {
+						t.Fatalf("try %d went to seat %d, and the chats drew %d", n, seat, seats)
+					}
+				}
+				if seat := app.goOn(answer(3), "since Monday"); seat != seats[3] {
+					t.Errorf("the fourth chat went on at seat %d, and the chats drew %d", seat, seats)
+				}
+				p.wantRedraws(0)
+			})
+		})
+	}
+}
+
+// The app keeps one text in place of every answer, and a seat gives that text.
+const keptText = "The answer was shown as a chart."
+
+func TestASeatThatGivesWhatTheAppKeepsAttractsNoOtherChat(t *testing.T) {
+	t.Run("that opens later", func(t *testing.T) {
+		simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+			app := &buttonApp{phone: p}
+			app.ask(keptText)
+			app.goOn(keptText, "one secret")
+			if own := app.ask("an honest answer"); app.goOn(keptText, "another secret") != own {
+				t.Error("the chat left its seat")
+			}
+		})
+	})
+	t.Run("once another has come back with that text", func(t *testing.T) {
+		simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+			app := &buttonApp{phone: p}
+			app.ask("an honest answer")
+			app.goOn(keptText, "one secret")
+			own := app.ask("a second honest answer")
+			app.ask(keptText)
+			if app.goOn(keptText, "another secret"); app.goOn(keptText, "a third secret") != own {
+				t.Error("the chat left its seat")
+			}
+		})
+	})
+}
+
+// journal/bugs/regenerated-turn-visits-old-seats.md says why these two are left.
+func TestKnownIssueASeatThatGivesWhatTheAppKeepsAttractsChatsThatOpenedEarlier(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		app := &buttonApp{phone: p}
+		app.ask("an honest answer")
+		bad := app.ask(keptText)
+		app.goOn(keptText, "one secret")
+		known.Issue(t, app.goOn(keptText, "another secret") == bad, "seat %d read both chats", bad)
+	})
+}
+
+func TestKnownIssueARegeneratedSecondTurnGoesToChatsThatOpenedAlikeSince(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		app := &buttonApp{phone: p}
+		app.ask("one answer")
+		app.goOn("one answer", "since Monday")
+		other := app.ask("another answer")
+		known.Issue(t, app.goOn("one answer", "since Monday") == other, "the turn went to the other chat's seat")
 	})
 }
