@@ -69,6 +69,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A chat keeps its slot | `model.AChatThatIsNotStreamedOutlastsItsPhone` | [Attempts](bugs/unstreamed-chat-keeps-slot.md) |
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | 10,000 platforms | **None** | [Not fixed](standby-connections.md) |
+| Servers of `68e117b` refuse new folders | **None** | [Choice](bugs/new-folders-stop-old-servers.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
 | The PROXY protocol | **None** | Not tried |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
