@@ -30,7 +30,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | An old `runTools` | "a failure in a later round of runTools throws" in `interop/npm/cuts.test.js` | [The rest of a fix](sdks-that-lose-errors.md) |
 | A further hop of HTTP/1.0 | `proxy.AFurtherHopOfHTTP10PassesACutAnswerForWhole` | [The proxy cannot see it](streams-over-http-1.0.md) |
 | An old leader forgets a restore | `plan.ALeaderOfTheLastReleaseForgetsARestore` | It ends with the upgrade |
-| A token past a call's mark | Script `token-past-trigger` | [Not tried](bugs/token-past-trigger-crashes-server.md) |
+| A token past a call's mark | `model.AModelsOwnTokenPastAMarkCrashesLlama`, script `token-past-trigger` | [The rest of a fix](bugs/token-past-trigger-crashes-server.md) |
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | **None.** It needs a real browser's limit on connections | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
@@ -38,8 +38,11 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A server fails long prompts | `model.AServerThatNeverReadALongPromptKeepsItsSeat` | [Three options](bugs/long-prompts-keep-seat.md) |
 | A server fails every chat, and embeds | `model.AServerThatFailsEveryChatPassesForOneThatOnlyEmbeds` | The node ends once a chat is answered, and no more was tried |
 | zod's four strings | `schema.FourOfZodsStringsAreRefused` | Not tried |
+| A sideways JPEG | `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` | [Attempt](bugs/sideways-progressive-is-rejected.md) |
 | Two kinds of media | `photo.AnMP3InFreeFormatIsRefused`, `photo.ABitmapThatWrapsAPNGIsRefused` | [The rest of a fix](bugs/odd-media-files.md) |
 | A seat breaks off openings | `draw.ASeatThatBreaksOffUnnamedOpeningsKeepsWhicheverGoesOn`, `scenario.AVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings` | [Proof and attempts](unnamed-chats.md) |
+| A regenerated turn visits other seats | `scenario.ARegeneratedSecondTurnGoesToChatsThatOpenedAlike` | [Two stories](bugs/regenerated-turn-visits-old-seats.md) |
+| The app writes for the assistant | `scenario.MessagesThatTheAppWritesForTheAssistantPartOrJoinChats` | [The rest of a fix](bugs/extra-message-parts-or-joins-chats.md) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
 | Chats that are alike | `scenario.ChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats`, `scenario.AnUnnamedChatEndsTheRetryTieOfAnIdenticalOne`, `scenario.AWindowWithAChangingSystemMessageDrawsAgain` | [Proofs, and one attempt](unnamed-chats.md#the-smaller-cases) |
 | An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
@@ -54,9 +57,11 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A button is refused | `scenario.AnUnnamedButtonThatIsStoppedNowAndThenIsRefused`, `scenario.AnUnnamedButtonThatKeepsFailingIsRefusedForADay` | [Four options](bugs/stops-use-up-redraws.md) |
 | A repeated second turn | `scenario.AnUnnamedChatThatRetriedItsOpeningPaysToRepeatItsSecondTurn` | [Unnamed chats](unnamed-chats.md) |
 | Two regions of three fail | `simulation.AChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer` | [The simulation](phone-simulation.md) |
-| Two regions' silent issuers | `simulation.AChatRunsOutOfTimeAtTwoRegionsSilentIssuers` | [Not traced](bugs/rare-strandings.md) |
+| An overdraft meets a dead seat | `simulation.AChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed` | [The simulation](phone-simulation.md) |
+| Two regions' silent issuers | `simulation.AChatRunsOutOfTimeAtTwoRegionsSilentIssuers` | [Choice](bugs/rare-strandings.md) |
 | The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [The rest of a fix](bugs/instant-of-a-pools-death.md) |
-| Dead nodes while the log is down | **None** | [The rest of a fix](bugs/live-relays-lure-phones-back.md) |
+| Dead nodes while the log is down | `scenario.ARegionWithoutNodesThatStaysListedCostsARedrawAtEachReturn` | [The rest of a fix](bugs/live-relays-lure-phones-back.md) |
+| A wait at dead issuers | **None** | [The rest of a fix](bugs/spare-token-lures-into-dead-issuers.md) |
 | A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open) |
 | A wrapped clone of the transport | `scenario.AWrappedCloneOfTheTransportMissesANewAuthority` | [No safe way found](bugs/own-transport-misses-new-authority.md) |
 | Vite 7 and a hoisted package | **None** | [The rest of a fix](bugs/vite-7-dev-loses-worker.md) |
@@ -69,6 +74,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A chat keeps its slot | `model.AChatThatIsNotStreamedOutlastsItsPhone` | [Attempts](bugs/unstreamed-chat-keeps-slot.md) |
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | 10,000 platforms | **None** | [Not fixed](standby-connections.md) |
+| No rotation with half of the machines down | **None** | Not tried. A failed `key rotate` was seen once, and the rest is from reading |
 | Servers of `68e117b` refuse new folders | **None** | [Choice](bugs/new-folders-stop-old-servers.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
 | The PROXY protocol | **None** | Not tried |
@@ -88,7 +94,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A full node, a changed sender, a pool with many dead seats | A blind draw cannot avoid a slow node, and a free or further redraw would let servers steer. A sender under a new key sends what a stranger with a right guess does | |
 | A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, script `zone-cut-without-log` |
 | Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |
-| A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken` |
+| A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken`, `model.ACrashEndsQuestionsBesideAHeavyPhoto` |
 | A lost history's second token | [The call would fail instead](later-turns.md) | |
 | A restored `Storage` | [It looks like a gateway that lies](bugs/own-storage-can-be-sent-to-issuer.md) | `scenario.ARestoreOfEveryRecordRefillsTheBudget` |
 | A quota that ends while an issuer is down | [That issuer may hold credit](bugs/doubt-was-quota-exceeded.md) | |
