@@ -41,7 +41,8 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A sideways JPEG | `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` | [Attempt](bugs/sideways-progressive-is-rejected.md) |
 | Two kinds of media | `photo.AnMP3InFreeFormatIsRefused`, `photo.ABitmapThatWrapsAPNGIsRefused` | [The rest of a fix](bugs/odd-media-files.md) |
 | A seat breaks off openings | `draw.ASeatThatBreaksOffUnnamedOpeningsKeepsWhicheverGoesOn`, `scenario.AVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings` | [Proof and attempts](unnamed-chats.md) |
-| A regenerated turn visits other seats | `scenario.ARegeneratedSecondTurnGoesToChatsThatOpenedAlike` | [Two stories](bugs/regenerated-turn-visits-old-seats.md) |
+| A regenerated turn visits other seats | `scenario.ARegeneratedSecondTurnGoesToChatsThatOpenedAlikeSince` | [The rest of a fix](bugs/regenerated-turn-visits-old-seats.md) |
+| A foreseen text attracts older chats | `scenario.ASeatThatGivesWhatTheAppKeepsAttractsChatsThatOpenedEarlier` | The cost of that fix |
 | The app writes for the assistant | `scenario.MessagesThatTheAppWritesForTheAssistantPartOrJoinChats` | [The rest of a fix](bugs/extra-message-parts-or-joins-chats.md) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
 | Chats that are alike | `scenario.ChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats`, `scenario.AnUnnamedChatEndsTheRetryTieOfAnIdenticalOne`, `scenario.AWindowWithAChangingSystemMessageDrawsAgain` | [Proofs, and one attempt](unnamed-chats.md#the-smaller-cases) |
