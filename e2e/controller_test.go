@@ -154,6 +154,7 @@ func TestALogThatLostEveryDiskIsRestoredFromItsArchive(t *testing.T) {
 	succeed(t, "seat", "out", "--dir", f.dir, "4")
 	f.awaitLive(4)
 	installed.ask()
+	f.nameFirstRelease("spring")
 	size := f.status().LogSize
 	eventually(t, func() error {
 		out := succeed(t, "log", "archive", "--dir", f.dir, "--once", archive)
@@ -183,6 +184,9 @@ func TestALogThatLostEveryDiskIsRestoredFromItsArchive(t *testing.T) {
 	f.restart(logs[0].Name, logs[1].Name, logs[2].Name)
 	if why := f.status().NotLive[4]; why != api.HeldOut {
 		t.Errorf("the seat that was out is %q", why)
+	}
+	if name := f.status().Releases[0].Name; name != "spring" {
+		t.Errorf("the first release is now named %q", name)
 	}
 	succeed(t, "seat", "in", "--dir", f.dir, "4")
 	f.awaitLive(5)

@@ -29,5 +29,5 @@ Every leader begins by logging a manifest, which voids a copied one.
 **Costs.** Views are that much longer during a rollout, and an order or an end that moves no seat logs a manifest. A rollout's options become public.
 A restore in the middle of a trial forgets the trial: of 30 simulated seats, a bad release then reached up to 6, where it otherwise reaches 3. The remaining seats go in the order of their numbers, since no zone is known yet.
 
-**What is left.** A release's name is the operator's private label, so it is in no entry: `controller.TestKnownIssueARestoreForgetsTheNamesOfReleases`. The outcome of a rollout that has ended goes too, and `release rollback` then refuses.
+**What is left.** A release's name is the operator's private label, so it is in no entry. It now comes from [a survivor or an archive](lost-disks-take-names-of-releases.md). The outcome of a rollout that has ended goes too, and `release rollback` then refuses.
 To keep those takes the third way, with its key.

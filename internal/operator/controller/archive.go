@@ -50,7 +50,7 @@ type archiveOutcome struct {
 	failures int // in a row
 }
 
-// KeepArchive copies the log and its binaries into dir, and goes on doing so until ctx ends. With
+// KeepArchive copies the log, its binaries and their names into dir, and goes on doing so until ctx ends. With
 // once it returns when it has caught up. It returns the archive's size.
 func KeepArchive(ctx context.Context, desk, dir string, once bool, env serve.Env) (size uint64, err error) {
 	a := &archiver{
@@ -68,17 +68,35 @@ func KeepArchive(ctx context.Context, desk, dir string, once bool, env serve.Env
 		followers.Go(func() { a.follow(following, place) })
 	}
 	if once {
-		err = a.awaitCaughtUp(ctx)
+		if err = a.awaitCaughtUp(ctx); err == nil {
+			err = a.followLeader(ctx, dir, once)
+		}
 	} else {
 		for sleep.For(ctx, archiveFresh) == nil {
-			if err := a.giveBack(ctx); err != nil && ctx.Err() == nil {
-				env.Log.Warn("cannot give the replicas back the binaries that they have lost", "error", err)
+			if err := a.followLeader(ctx, dir, once); err != nil && ctx.Err() == nil {
+				env.Log.Warn("cannot archive the names of releases, or give the replicas back the binaries that they have lost", "error", err)
 			}
 		}
 	}
 	stop()
 	followers.Wait()
 	return a.archive.Size(), err
+}
+
+// followLeader archives the names of releases. An archive that goes on running also gives back the binaries that the leader misses.
+func (a *archiver) followLeader(ctx context.Context, dir string, once bool) error {
+	op, err := api.OpenOperator(a.desk)
+	if err != nil {
+		return err
+	}
+	defer op.Close()
+	asking, cancel := context.WithTimeout(ctx, archiveFresh)
+	defer cancel()
+	status, _ := op.Status(asking) // the followers report a log that does not answer
+	if err = archiveNames(dir, status.Releases); once {
+		return err
+	}
+	return errors.Join(err, a.giveBack(ctx, op, status.Releases))
 }
 
 func (a *archiver) awaitCaughtUp(ctx context.Context) error {

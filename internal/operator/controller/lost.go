@@ -44,16 +44,8 @@ func (l *leader) watchLost(ctx context.Context) {
 }
 
 // giveBack stores on the replicas each binary that the leader misses, and that the archive holds.
-func (a *archiver) giveBack(ctx context.Context) error {
-	op, err := api.OpenOperator(a.desk)
-	if err != nil {
-		return err
-	}
-	defer op.Close()
-	asking, cancel := context.WithTimeout(ctx, archiveFresh)
-	defer cancel()
-	status, _ := op.Status(asking) // the followers report a log that does not answer
-	for _, r := range status.Releases {
+func (a *archiver) giveBack(ctx context.Context, op *api.Operator, releases []api.Release) (err error) {
+	for _, r := range releases {
 		d, bad := parseDigest(r.LostBinary)
 		if bad != nil {
 			continue

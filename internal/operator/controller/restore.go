@@ -46,7 +46,11 @@ func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (r Rest
 			return r, fmt.Errorf("%s: %w", f.Name(), err)
 		}
 	}
-	rebuilt := newRebuilder()
+	names, err := archivedNames(dir)
+	if err != nil {
+		env.Log.Warn("the archive's names of releases are damaged: name the releases again", "error", err)
+	}
+	rebuilt := newRebuilder(names)
 	if r.Entries, err = log.Restore(ctx, cfg.Config, env, archive, rebuilt); err != nil {
 		return r, err
 	}
@@ -65,24 +69,27 @@ func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (r Rest
 	return r, nil
 }
 
-// A rebuilder recovers the controller's state from public entries.
+// A rebuilder recovers the controller's state from public entries, and whatever names are left.
 type rebuilder struct {
 	history  plan.History
 	binaries map[attest.Measurement]api.Digest
+	names    releaseNames
 	last     []byte
 }
 
-func newRebuilder() *rebuilder { return &rebuilder{binaries: map[attest.Measurement]api.Digest{}} }
+func newRebuilder(names releaseNames) *rebuilder {
+	return &rebuilder{binaries: map[attest.Measurement]api.Digest{}, names: names}
+}
 
 // Rebuilder implements log.App.
-func (app) Rebuilder() log.Rebuilder { return newRebuilder() }
+func (app) Rebuilder(former []byte) log.Rebuilder { return newRebuilder(namesIn(former)) }
 
 // Visit implements log.Rebuilder.
 func (r *rebuilder) Visit(index uint64, data []byte) {
 	entry, _ := logentry.Parse(data) // only releases and manifests matter here, and State checks the last entry
 	switch entry := entry.(type) {
 	case *logentry.Release:
-		r.history.Release(plan.Release{Measurement: entry.Measurement(), Index: index, Commit: entry.Commit})
+		r.history.Release(plan.Release{Measurement: entry.Measurement(), Name: r.names[entry.Measurement()], Index: index, Commit: entry.Commit})
 		r.binaries[entry.Measurement()] = entry.Binary
 	case *manifest.Manifest:
 		r.history.Manifest(index, entry)

@@ -14,7 +14,7 @@ import (
 
 // rebuilt returns the fleet as a restore makes it from the log, and from some more entries.
 func (b *bench) rebuilt(more ...[]byte) *plan.Fleet {
-	r := newRebuilder()
+	r := newRebuilder(nil)
 	for _, release := range b.state.Load().fleet.Releases {
 		r.history.Release(plan.Release{Measurement: release.Measurement})
 	}
@@ -67,6 +67,7 @@ func TestAnAcknowledgedRolloutIsInTheLog(t *testing.T) {
 	})
 }
 
+// Here neither a replica nor an archive is left that has the name.
 func TestKnownIssueARestoreForgetsTheNamesOfReleases(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, 10, time.Now)

@@ -21,8 +21,8 @@ type App interface {
 	Lead(ctx context.Context, t Term)
 
 	// Rebuilder returns a new Rebuilder. It is used, between calls of Lead, if the
-	// replicas have lost entries, and with them the state that came with those.
-	Rebuilder() Rebuilder
+	// replicas have lost entries, and with them the state that came with those. former is the older state that is left, if any.
+	Rebuilder(former []byte) Rebuilder
 
 	// ReplicasIn returns the Term's Replicas that an Append's last entry holds, or nil.
 	ReplicasIn(entry []byte) []byte

@@ -216,7 +216,7 @@ type member struct {
 	index int
 }
 
-func (member) Rebuilder() Rebuilder { return new(counter) }
+func (member) Rebuilder([]byte) Rebuilder { return new(counter) }
 
 // replicasMark parts an entry's own content from the Term's Replicas.
 var replicasMark = []byte(" written by ")
