@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/deploy/authority"
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 func TestAServerThatStartsWithHalfAChainIsNotReady(t *testing.T) {
@@ -34,4 +35,18 @@ func TestAServerThatStartsWithHalfAChainIsNotReady(t *testing.T) {
 		ok(t, os.WriteFile(file, sound, 0o600))
 		eventually(t, func() error { _, err := f.admin(name, "/readyz"); return err })
 	}
+}
+
+func TestKnownIssueAnIssuerBehindTheProxyProtocolSaysThatItIsReady(t *testing.T) {
+	takeTurn(t)
+	f := startFleet(t, 1)
+	phoneBehind := func(b balancer) *phone {
+		return f.phone().with(map[string]any{"issuers": f.behind(b, f.root().Issuers)})
+	}
+	phoneBehind(balancer{}).ask()
+	if _, err := phoneBehind(balancer{header: proxyHeader}).try("--timeout", "2s"); err == nil {
+		t.Fatal("the phone got its tokens: make this an ordinary test")
+	}
+	_, err := f.admin("issuer-1", "/readyz")
+	known.Issue(t, err == nil, "a phone gets no token, and the issuer's /readyz fails with %v", err)
 }

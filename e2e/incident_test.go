@@ -266,16 +266,20 @@ func TestIncidentABalancerSendsTheProxyProtocolAndAnAlertFires(t *testing.T) {
 	metrics.wantFiring("RelayHandshakesFailing", true)
 }
 
-func (f *fleet) crowdBehind(b balancer) *crowd {
-	var relays []string
-	for _, url := range f.root().Relays {
+// behind puts a balancer in front of each server, and returns the balancers' URLs.
+func (f *fleet) behind(b balancer, servers []string) (urls []string) {
+	for _, url := range servers {
 		l := must(net.Listen("tcp", "127.0.0.1:0"))
 		f.t.Cleanup(func() { l.Close() })
 		go b.serve(l, strings.TrimPrefix(url, "https://"))
-		relays = append(relays, "https://"+l.Addr().String())
+		urls = append(urls, "https://"+l.Addr().String())
 	}
+	return urls
+}
+
+func (f *fleet) crowdBehind(b balancer) *crowd {
 	phones := f.crowd(forBuiltIn)
-	phones.config = f.phone().with(map[string]any{"relays": relays}).config
+	phones.config = f.phone().with(map[string]any{"relays": f.behind(b, f.root().Relays)}).config
 	return phones
 }
 

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
@@ -39,5 +41,30 @@ func TestOnlyPatientHandshakesTakeTurns(t *testing.T) {
 		if first != 2 || done.Load() != 21 || time.Since(began) != 19*handshakeGap {
 			t.Errorf("%d were done at once, and %d after %v", first, done.Load(), time.Since(began))
 		}
+	})
+}
+
+// A replica that is short of CPU is played by one whose every handshake takes a minute. This shows what keeps it starved, and not
+// the elections that follow. Those take e2e.TestTheControllerAtScale with 10,000 platforms: see journal/standby-connections.md.
+func TestKnownIssueAStarvedReplicaGoesOnStartingHandshakes(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
+		const platforms = 100
+		var underWay atomic.Int64
+		server := PaceHandshakes(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			underWay.Add(1)
+			time.Sleep(time.Minute)
+			return nil, context.DeadlineExceeded
+		}})
+		client := mtlstest.New(t).Identity(mtls.Platform, "platform").PatientTransport(mtls.Peer{Role: mtls.Log}).TLSClientConfig
+		var all sync.WaitGroup
+		for range platforms {
+			a, b := net.Pipe()
+			all.Go(func() { tls.Client(a, client).Handshake() })
+			all.Go(func() { tls.Server(b, server).Handshake() })
+		}
+		time.Sleep(time.Second)
+		started := underWay.Load()
+		all.Wait()
+		known.Issue(t, started == platforms, "it started %d handshakes in a second in which none ended", started)
 	})
 }

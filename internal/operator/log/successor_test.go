@@ -1,16 +1,21 @@
 package log
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 )
 
@@ -20,7 +25,8 @@ func TestReplacedMachinesThatReturnTogetherStop(t *testing.T) {
 	t.Run("other names", func(t *testing.T) { predecessorsStop(t, "new-", 0, 0) })
 }
 
-func predecessorsStop(t *testing.T, prefix string, before, generation uint64) {
+// restoreOnSuccessors returns a running log that was restored on new machines, and the configs of the old ones.
+func restoreOnSuccessors(t *testing.T, prefix string, before, generation uint64) (*cluster, []Config) {
 	c, archive := startArchived(t, 3)
 	for i := 0; i < 3 && before > 0; i++ {
 		c.audit(0, 1, 2)
@@ -40,7 +46,6 @@ func predecessorsStop(t *testing.T, prefix string, before, generation uint64) {
 	}
 	ok(t, c.restore(0, archive))
 	c.start(0, 1, 2)
-	defer c.stop(0, 1, 2)
 	eventually(t, "the successors have logged who they are", func() bool {
 		term, _ := c.lead()
 		if term.Size() > 3 {
@@ -49,7 +54,12 @@ func predecessorsStop(t *testing.T, prefix string, before, generation uint64) {
 		c.acked = append(c.acked[:3], slices.Concat(replicasMark, term.Replicas()))
 		return term.Append(t.Context(), c.acked[3:], nil) == nil
 	})
+	return c, predecessors
+}
 
+func predecessorsStop(t *testing.T, prefix string, before, generation uint64) {
+	c, predecessors := restoreOnSuccessors(t, prefix, before, generation)
+	defer c.stop(0, 1, 2)
 	ended := make(chan error, len(predecessors))
 	for i, cfg := range predecessors {
 		p := c.run(cfg, i)
@@ -62,6 +72,44 @@ func predecessorsStop(t *testing.T, prefix string, before, generation uint64) {
 	}
 	c.add(1)
 	c.audit(0, 1, 2)
+}
+
+// An oldMember plays the controller of dd575e06, which reads no lineup. As a leader it appends one entry.
+type oldMember struct {
+	member
+	appended *atomic.Bool
+}
+
+func (oldMember) ReplicasIn([]byte) []byte { return nil }
+
+func (m oldMember) Lead(ctx context.Context, t Term) {
+	if t.Append(ctx, [][]byte{[]byte("of a replaced machine")}, nil) == nil {
+		m.appended.Store(true)
+	}
+	<-ctx.Done()
+}
+
+// journal/lost-data-that-stays.md says why no witness can prevent this.
+func TestKnownIssueReplacedMachinesOfTheLastReleaseForkTheLog(t *testing.T) {
+	c, predecessors := restoreOnSuccessors(t, "log-", 0, 1)
+	defer c.stop(0, 1, 2)
+	c.expectFork()
+	var appended atomic.Bool
+	var stopped atomic.Int64
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for i, cfg := range predecessors {
+		env := serve.NewEnv(cfg.Name)
+		env.Log = slog.New(slog.DiscardHandler)
+		running.Go(func() {
+			defer stopped.Add(1)
+			Run(ctx, cfg, env, oldMember{member{c, i}, &appended})
+		})
+	}
+	eventually(t, "the old machines have appended or stopped", func() bool { return appended.Load() || stopped.Load() >= 2 })
+	known.Issue(t, appended.Load(), "replaced machines have an entry of their own cosigned, beside their running successors")
 }
 
 func TestALeaderThatTheWitnessesHaveOutrunReclaims(t *testing.T) {

@@ -237,6 +237,52 @@ func TestKnownIssueTwoDisksThatWentBackInTurnVoidAShardThatHasRestarted(t *testi
 	known.Issue(t, err != nil && strings.Contains(err.Error(), falseAlarm), "%v", err)
 }
 
+// journal/bugs/restart-hides-two-old-disks.md says why these two are left.
+func TestKnownIssueARestartHidesOldDisks(t *testing.T) {
+	for name, c := range map[string]struct {
+		disks int
+		brief bool
+	}{"from a spender of the last release": {2, true}, "if all three went back": {3, false}} {
+		t.Run(name, func(t *testing.T) {
+			w := inService(t, 0)
+			w.twoDamaged, w.doubtful = true, never
+			var snapshots []*disk
+			for _, m := range w.machines[:c.disks] {
+				snapshots = append(snapshots, m.disk.afterPowerLoss())
+			}
+			others := w.seen
+			if c.disks == 3 {
+				w.restartAll() // which gives the lost runs higher numbers than any disk remembers
+			}
+			away := w.goBackUnseen(false, w.machines[:c.disks]...)
+			for _, m := range w.machines {
+				m.retire()
+			}
+			w.pass(400, func() {}) // until no message of a lost run is under way
+			for i, d := range snapshots {
+				w.machines[i].disk = d
+			}
+			w.seen = others
+			for _, m := range w.machines {
+				m.retired = false
+				m.start()
+			}
+			w.vote(w.machines...)
+			w.pass(1000, func() {})
+			w.restartInTurn(w.machines...)
+			for i, m := range w.machines {
+				if c.brief {
+					m.process.showAs(core.Showing{Sighting: core.Sighting{Run: away[i].Run, Mark: away[i].Mark}, Shape: w.shape, Brief: true})
+				} else {
+					m.process.show(away)
+				}
+			}
+			w.settle()
+			known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), twice), "%d voids, %v", w.voids, w.failure)
+		})
+	}
+}
+
 // restartInTurn restarts each machine while all its peers vote.
 func (w *world) restartInTurn(machines ...*machine) {
 	for _, m := range machines {
