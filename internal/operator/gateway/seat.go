@@ -17,7 +17,7 @@ import (
 
 const (
 	// A seat is dialled again after the first while phones may use it or its node has just
-	// vacated it, after the second otherwise, and after the third if a request names it.
+	// vacated it, after the second otherwise, and after the third if a request names it or a lasting link has ended.
 	redialListed = 250 * time.Millisecond
 	redialOut    = time.Second
 	redialWanted = 20 * time.Millisecond
@@ -232,15 +232,19 @@ func (s *seat) follow(ctx, dialing context.Context, all *seats, former nodestate
 	all.running.Go(func() {
 		defer context.AfterFunc(ctx, l.Close)()
 		defer all.counted.outdated.Store(true)
+		began := time.Now()
 		_ = l.Run() // The node is dialled again, whatever ended it.
 		all.datagrams.forget(l)
 		s.lost.Store(new(time.Now()))
 		if vacated {
 			s.formers.remove(l)
 			s.seekFormers(ctx, all)
-		} else {
-			close(vacant)
+			return
 		}
+		if time.Since(began) > redialOut {
+			s.hasten() // The node may be well, as when the link's TLS authority was retired.
+		}
+		close(vacant)
 	})
 	return l, vacant
 }

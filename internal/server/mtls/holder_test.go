@@ -2,6 +2,7 @@ package mtls_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -111,6 +112,34 @@ func FuzzAuthorityFile(f *testing.F) {
 		id, err := mtls.New(mtls.Material{Cert: m.Cert, Key: m.Key, Authorities: []mtls.Trusted{{Cert: data}}})
 		if err == nil && id.AuthorityExpiry().IsZero() {
 			t.Fatal("a file with no authority was accepted")
+		}
+	})
+}
+
+// All gateways link to a node as it starts. If they all lost it at once too, its seat would be evicted.
+func TestConnectionsThatBeganTogetherAreNotCutOffTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		party := mtlstest.New(t)
+		server, gateway := party.Identity(mtls.Log, "log-1").ServerConfig(), party.Identity(mtls.Gateway, "gateway-1")
+		refusing := &tls.Config{VerifyConnection: func(tls.ConnectionState) error { return errors.New("retired") }}
+		began, ends := time.Now(), make(chan time.Duration, 16)
+		for range cap(ends) {
+			conn, err := connect(t, server, gateway)
+			if err != nil {
+				t.Fatal(err)
+			}
+			mtls.Recheck(t.Context(), conn, refusing)
+			go func() {
+				conn.Read(make([]byte, 1))
+				ends <- time.Since(began)
+			}()
+		}
+		first, last := <-ends, time.Duration(0)
+		for range cap(ends) - 1 {
+			last = <-ends
+		}
+		if last-first < time.Second {
+			t.Errorf("all ended between %v and %v", first, last)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -116,7 +117,8 @@ func Recheck(ctx context.Context, conn *tls.Conn, config *tls.Config) (stop func
 		}
 	}
 	if config.VerifyConnection != nil {
-		periodic.AfterFunc(ctx, recheckEvery, check)
+		// Retiring an authority ends every connection. Those of one node began together, and must not end together.
+		periodic.AfterFunc(ctx, rand.N(recheckEvery), check)
 	}
 	return func() { stopped.Store(true) }
 }

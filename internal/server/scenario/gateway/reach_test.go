@@ -51,3 +51,20 @@ func TestAGatewayIsANewcomerWhileANodeThatItNeverMetMayHoldAnswers(t *testing.T)
 		w.expectReach(time.Second+100*time.Millisecond, 0)
 	})
 }
+
+// Every link is closed when its TLS authority is retired. The controller evicts a seat that two gateways' reports lack.
+func TestAGatewayDialsAtOnceWhenALinkThatHasLastedEnds(t *testing.T) {
+	simulateUntapped(t, func(w *bed) {
+		connected := func(after time.Duration) float64 {
+			time.Sleep(after)
+			return w.gateway.Gauge("blindlot_gateway_seats_connected")
+		}
+		for range 3 {
+			time.Sleep(time.Minute)
+			w.Net.Reset(w.gateway.Name, w.Node(0).Front())
+			if cut, soon := connected(10*time.Millisecond), connected(70*time.Millisecond); soon != cut+1 {
+				t.Errorf("%v seats were connected after the cut, and %v soon after", cut, soon)
+			}
+		}
+	})
+}
