@@ -15,7 +15,7 @@ The script then showed 0 of 2,907.
 
 **What is left.** In both cases the question takes another token, and the ledger may lose one by its promise. Each has a `ledger.TestKnownIssue…`.
 
-- Three copies can each win one vote. So can two, in the second before a silent replica is noticed, if it stays silent for six. An order at all times would end that. It would also make every spend wait for the first replica, so that one pause stalls the shard, which is what having no leader avoids.
+- Three copies can each win one vote. So can two, in the second before a silent replica is noticed, if it stays silent for six. An order at all times would end that. It would also make every spend wait for the first replica, so that one pause stalls the shard, which is what having no leader avoids. It was [tried](../lost-data-that-stays.md).
 - A spend that is answered over six seconds late. A spender cannot tell a replica that has stored a spend from one that never got it, and must end the spend some time, so any limit has this case beyond it.
   Asking again cannot help: the retry may come through another gateway, and a replica that said yes to both would let the token be accepted twice.
 

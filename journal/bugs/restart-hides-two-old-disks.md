@@ -18,4 +18,7 @@ The number is in the replica's own place among its sources, which was written as
 That was so before, but a later rolling restart prevented it, and no longer does. What the replicas store does not tell this from two disks that went back together, and a needless void costs less than a token accepted twice.
 `sim.TestKnownIssueTwoDisksThatWentBackInTurnVoidAShardThatHasRestarted` shows it.
 
-A restart still hides the old disks from a spender of `dd575e06`, which shows no peer's mark. It can also do so if all three disks go back, since the lost runs may then have the higher numbers. `sim.TestKnownIssueARestartHidesOldDisks` shows both.
+At first a restart still hid the old disks from a spender of `dd575e06`, which shows no run's number. Its higher mark is now always heeded: `sim.TestSchedulesWithTwoOldDisksThatRestartAloneAndASpenderOfTheLastRelease`.
+That widens [such a spender's false void](../lost-data-that-stays.md) to replicas that have restarted alone.
+
+A restart still hides three disks that went back together, since the lost runs may then have the higher numbers: `sim.TestKnownIssueARestartHidesThreeOldDisks`. To go by the sources alone is the attempt above, which failed.

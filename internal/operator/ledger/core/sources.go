@@ -64,9 +64,8 @@ func (r *Replica) noteRun(peer int, run RunID) {
 func (r *Replica) lastTogether() *RunNumber { return &r.state.Sources[r.config.Index].By }
 
 // startedTogetherSince reports whether such a start followed the run that the spender saw. Only then can two old disks have copied each other.
-func (r *Replica) startedTogetherSince(seen Showing) bool {
-	return !seen.Brief && seen.Number < *r.lastTogether()
-}
+// A spender of the last release shows no number, so its run may have been before any.
+func (r *Replica) startedTogetherSince(seen Showing) bool { return seen.Number < *r.lastTogether() }
 
 // madeGood reports whether the replica has copied a quorum of peers since the run that the spender saw, and the spender knows
 // of nothing that those had lost by then. The replica then lacks nothing, however far that run came.

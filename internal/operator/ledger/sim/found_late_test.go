@@ -237,50 +237,50 @@ func TestKnownIssueTwoDisksThatWentBackInTurnVoidAShardThatHasRestarted(t *testi
 	known.Issue(t, err != nil && strings.Contains(err.Error(), falseAlarm), "%v", err)
 }
 
-// journal/bugs/restart-hides-two-old-disks.md says why these two are left.
-func TestKnownIssueARestartHidesOldDisks(t *testing.T) {
-	for name, c := range map[string]struct {
-		disks int
-		brief bool
-	}{"from a spender of the last release": {2, true}, "if all three went back": {3, false}} {
-		t.Run(name, func(t *testing.T) {
-			w := inService(t, 0)
-			w.twoDamaged, w.doubtful = true, never
-			var snapshots []*disk
-			for _, m := range w.machines[:c.disks] {
-				snapshots = append(snapshots, m.disk.afterPowerLoss())
-			}
-			others := w.seen
-			if c.disks == 3 {
-				w.restartAll() // which gives the lost runs higher numbers than any disk remembers
-			}
-			away := w.goBackUnseen(false, w.machines[:c.disks]...)
-			for _, m := range w.machines {
-				m.retire()
-			}
-			w.pass(400, func() {}) // until no message of a lost run is under way
-			for i, d := range snapshots {
-				w.machines[i].disk = d
-			}
-			w.seen = others
-			for _, m := range w.machines {
-				m.retired = false
-				m.start()
-			}
-			w.vote(w.machines...)
-			w.pass(1000, func() {})
-			w.restartInTurn(w.machines...)
-			for i, m := range w.machines {
-				if c.brief {
-					m.process.showAs(core.Showing{Sighting: core.Sighting{Run: away[i].Run, Mark: away[i].Mark}, Shape: w.shape, Brief: true})
-				} else {
-					m.process.show(away)
-				}
-			}
-			w.settle()
-			known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), twice), "%d voids, %v", w.voids, w.failure)
-		})
+func TestSchedulesWithTwoOldDisksThatRestartAloneAndASpenderOfTheLastRelease(t *testing.T) {
+	for seed := range uint64(8) {
+		w := inService(t, seed)
+		w.twoDamaged, w.doubtful = true, never
+		away := w.goBackUnseen(seed&1 != 0, w.machines[:2]...)
+		w.restartAll()
+		w.restartInTurn(w.machines...)
+		for i, m := range w.machines {
+			m.process.showAs(core.Showing{Sighting: core.Sighting{Run: away[i].Run, Mark: away[i].Mark}, Shape: w.shape, Brief: true})
+		}
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
 	}
+}
+
+// journal/bugs/restart-hides-two-old-disks.md says why this is left.
+func TestKnownIssueARestartHidesThreeOldDisks(t *testing.T) {
+	w := inService(t, 0)
+	w.twoDamaged, w.doubtful = true, never
+	var snapshots []*disk
+	for _, m := range w.machines {
+		snapshots = append(snapshots, m.disk.afterPowerLoss())
+	}
+	others := w.seen
+	w.restartAll() // which gives the lost runs higher numbers than any disk remembers
+	away := w.goBackUnseen(false, w.machines...)
+	for _, m := range w.machines {
+		m.retire()
+	}
+	w.pass(400, func() {}) // until no message of a lost run is under way
+	w.seen = others
+	for i, m := range w.machines {
+		m.disk, m.retired = snapshots[i], false
+		m.start()
+	}
+	w.vote(w.machines...)
+	w.pass(1000, func() {})
+	w.restartInTurn(w.machines...)
+	for _, m := range w.machines {
+		m.process.show(away)
+	}
+	w.settle()
+	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), twice), "%d voids, %v", w.voids, w.failure)
 }
 
 // restartInTurn restarts each machine while all its peers vote.
