@@ -184,7 +184,7 @@ branches:
 			return true
 		}
 		var state []byte
-		if state, err = l.rebuild(ctx, lost, app.Rebuilder(l.view.Load().machine.state)); err != nil {
+		if state, err = l.rebuild(ctx, lost, app.Rebuilder(l.view.Load().state)); err != nil {
 			continue
 		}
 		// A witness that is offered the entries may be bound by them, whatever it answers. So there is no way back while they can get a quorum.
