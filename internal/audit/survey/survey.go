@@ -58,17 +58,20 @@ type result struct {
 	err     error
 }
 
-// Run checks each seat that is live under the approval, and each that a draft adds to the fleet.
+// Run checks each seat that is live under the approval, and each that a draft adds to a pool.
 func (s Survey) Run(ctx context.Context) []Problem {
 	const atOnce = 8
 	var results []result
 	table, _ := pool.TableOf(s.Approval) // Pools that cannot be read have no seats.
 	inForce, _ := pool.TableOf(s.Log.Manifest().Approval)
-	var admitted manifest.Roster
-	for _, p := range inForce.Pools {
-		admitted = admitted.With(p.Roster)
-	}
-	for _, p := range table.Pools {
+	for place, p := range table.Pools {
+		if place > 0 { // The first pool stays the same one under any name.
+			place = inForce.Pools.Index(p.Name)
+		}
+		var admitted manifest.Roster
+		if place >= 0 && place < len(inForce.Pools) {
+			admitted = inForce.Pools[place].Roster
+		}
 		live := manifest.NewRoster(slices.Collect(p.LiveSeats(s.Log.Manifest()))...)
 		for _, seat := range p.Roster.Without(admitted).With(live).Seats() {
 			results = append(results, result{seat: seat, region: p.Region})

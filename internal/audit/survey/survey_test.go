@@ -11,8 +11,10 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
 )
 
 // Seats 1 and 2 have second certificates from a thief of the authority's key, which phones would accept.
@@ -59,6 +61,33 @@ func TestASurveyOfADraftChecksEachSeatThatJoins(t *testing.T) {
 	draft.Roster = draft.Roster.With(manifest.NewRoster(9))
 	got := Survey{Log: f.Snapshot(now), Fetch: fetch, Approval: &draft, Now: now}.Run(t.Context())
 	if len(got) != 1 || !errors.Is(got[0].Err, ErrNoBundle) || got[0].Seats.String() != "9" {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestASurveyOfADraftChecksEachSeatThatChangesPools(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	f := viewtest.NewFleet(9, now)
+	f.DemandHardware(evidence.SEVSNP)
+	f.Log.Update(func(m *manifest.Manifest) { m.Seats[7].State, m.Seats[8].State = manifest.Out, manifest.Out })
+	draft := *f.Log.Manifest().Approval
+	table, _ := pool.TableOf(&draft)
+	first, second := table.Pools[0], table.Pools[0]
+	first.Name, first.Models, first.Roster = "chat", []string{"a"}, manifest.FirstSeats(8)
+	second.Name, second.Models, second.Roster, second.LeastLive = "vision", []string{"b"}, manifest.NewRoster(8), 1
+	table.Pools = pool.List{first, second}
+	if err := drafting.FillPools(table, &draft); err != nil {
+		t.Fatal(err)
+	}
+	fetch := func(_ context.Context, _ string, seat attest.Seat) ([]byte, error) {
+		if seat >= 7 {
+			return nil, context.DeadlineExceeded
+		}
+		return f.Bundle(seat, make([]byte, attest.MaxHPKEKeySize), now), nil
+	}
+	// Seat 7 is out too, but stays in the first pool, which has only gained a name.
+	got := Survey{Log: f.Snapshot(now), Fetch: fetch, Approval: &draft, Now: now}.Run(t.Context())
+	if len(got) != 1 || !errors.Is(got[0].Err, ErrNoBundle) || got[0].Seats.String() != "8" {
 		t.Errorf("got %v", got)
 	}
 }
