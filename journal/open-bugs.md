@@ -12,18 +12,18 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Bug | Expected to fail | Why it is open |
 |---|---|---|
 | An old gateway spends again on a replaced quorum | `ledger.AGatewayOfTheLastReleaseSpendsAgainOnAReplacedQuorum` | [Attempt](lost-data-that-stays.md#the-ledger) |
-| A restart hides old disks from an old gateway, or all three from any | **None** | [Known by reading](bugs/restart-hides-two-old-disks.md) |
-| Replaced old log machines fork the log | **None** | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
+| A restart hides three old disks | `sim.ARestartHidesThreeOldDisks` | [Attempt](bugs/restart-hides-two-old-disks.md) |
+| Replaced old log machines fork the log | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
-| A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and a choice](lost-data-that-stays.md#the-ledger) |
+| A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
 | The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted` | [The cost of a fix](bugs/restart-hides-two-old-disks.md) |
 | A witness outvotes kept entries | **None** | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
 | One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore` | [Attempt](bugs/shard-voided-once-more.md) |
 | An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay` | [Credit](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
 | A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
-| Three copies, and a cut upload | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter64KiBCostsItsToken` | [Choices](lost-data-that-stays.md#tokens-and-quota) |
+| Three copies, and a cut upload | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter64KiBCostsItsToken` | [Attempts](lost-data-that-stays.md#tokens-and-quota) |
 | A lagging deputy charges the reserve | **None** | [Known by reading](fresh-checkpoints.md) |
-| Releases' names | `controller.ARestoreForgetsTheNamesOfReleases` | [Choice](lost-data-that-stays.md#the-log) |
+| Releases' names | `controller.ARestoreForgetsTheNamesOfReleases` | [The rest of a fix](lost-data-that-stays.md#the-log) |
 | llama.cpp alters answers, and forbids values | `model.LlamaAltersAnswersWhoseCallsOnlyItCanRead` | [Attempts](bugs/server-read-calls-alter-answers.md) |
 | No further properties | `schema.AnObjectGetsNoFurtherPropertyUnlessItSaysSo` | [Attempt](bugs/open-object-never-ends.md) |
 | `--reasoning-format none` | **None** | [The rest of a fix](bugs/schema-stops-unparted-reasoning.md) |
@@ -74,14 +74,15 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A route of over 600 ms | `gateway.ARouteOfOver600msIsTakenForAQueue` | [The rest of a fix](bugs/longer-route-to-gateways-throttles-relays.md) |
 | A chat keeps its slot | `model.AChatThatIsNotStreamedOutlastsItsPhone` | [Attempts](bugs/unstreamed-chat-keeps-slot.md) |
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
-| 10,000 platforms | **None** | [Not fixed](standby-connections.md) |
+| 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](standby-connections.md) |
 | No rotation with half of the machines down | **None** | Not tried. A failed `key rotate` was seen once, and the rest is from reading |
 | Servers of `68e117b` refuse new folders | **None** | [Choice](bugs/new-folders-stop-old-servers.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
-| The PROXY protocol | **None** | Not tried |
+| The PROXY protocol | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady` | Not tried |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
+| A retired authority evicts a seat | **None.** It shows only by chance | [The rest of a fix](bugs/retired-authority-evicts-seats.md) |
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
-| A short `drain` | **None** | [Attempt](bugs/short-drain-costs-redraws.md) |
+| A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`. None for a long `restart` | [Attempt](bugs/short-drain-costs-redraws.md) |
 | A launch ends in mid-load | **None** | [Choice](large-seats.md) |
 
 **A nearly full relay.** Only `experiments/relay/saturate.py` has shown it, on a quiet machine with many cores, in one run of three just under the capacity.
