@@ -11,6 +11,7 @@ The server follows only the root's reference and has no pattern for names, so na
 
 A stream now also names the token of each piece of text. If the last token before the end of the turn has come only in part, as ` <` does, the answer is `rejected`.
 A given start that ends like a mark is rejected too: the server held that ending back, and then sent it as the model's own words.
+Our first rule for that took any last word with a bracket, and an independent test, by a model, found `LDL is <100` rejected. It now looks at what follows the bracket.
 
 **Cost.** About 310 more characters of prompt for each tool, under templates that show the whole schema. Each event from the server is about 500 bytes longer.
 

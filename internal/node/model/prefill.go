@@ -63,7 +63,8 @@ func joinPrefill(r *chat.Request, _ *terms) error {
 	return nil
 }
 
-var openMark = regexp.MustCompile(`[<\[][^\s>\]]*$`)
+// After its bracket, a mark goes on with a letter, a slash or a bar, and never as in "<100".
+var openMark = regexp.MustCompile(`[<\[]([/|｜A-Za-z_][^\s>\]]*)?$`)
 
 // notePrefill finds the JSON or the call that a chat's last message has begun. After any other words, the model writes a whole one.
 func notePrefill(r *chat.Request, t *terms) error {

@@ -36,6 +36,11 @@ func TestAnAnswerWhoseLastTokenLlamaHasCutFails(t *testing.T) {
 	if got, err := s.meansAfter(t, begunWith("The sign is <"), strictTool("{}"), " 5 µ"); !errors.Is(err, problem.Rejected) {
 		t.Errorf("after the start of a mark, the rest came as %q: %v", got.Text(), err)
 	}
+	for _, start := range []string{"A good LDL is <100", `{"levels": [70,`, `["`, "正常值<5，请继续"} {
+		if got, err := s.meansAfter(t, begunWith(start), strictTool("{}"), " 5 µ"); err != nil || got.Text() != " 5 µ" {
+			t.Errorf("after %s, the rest came as %q: %v", start, got.Text(), err)
+		}
+	}
 }
 
 func TestAClosingMarkThatBeginsWithinATokenIsNoLoss(t *testing.T) {
