@@ -197,3 +197,4 @@ So are its paths and the names of its tests: older entries come from before the 
 - [first-fault-runs](first-fault-runs.md): The first fault runs
 - [restored-tests](restored-tests.md): Putting eased tests back
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of the ledger, the quota and the log cost
+- [open-bugs](open-bugs.md): Each open bug and its test

@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each fault: who found it, how it showed, its cause, the fix or the attempt that failed, its tests and its costs.
-The finders were models, testing the unchanged programs. The [manual](../../docs/known-issues.md) lists what is still open.
+The finders were models, testing the unchanged programs. [One entry](../open-bugs.md) lists what is still open, with each bug's test.
 
 - [absent-phone-stalls-relays](absent-phone-stalls-relays.md): One long-absent phone stopped every other
 - [allof-as-object-crashes-server](allof-as-object-crashes-server.md): An `allOf` that was an object crashed the model server
@@ -16,6 +16,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [archive-stops-at-tls-rotation](archive-stops-at-tls-rotation.md): A rotation of the TLS authority ended the archive
 - [archive-that-does-not-restore](archive-that-does-not-restore.md): The archive reported success, and did not restore
 - [archive-waits-for-binary](archive-waits-for-binary.md): The archive's entries waited for a binary
+- [archive-without-head-restores-nothing](archive-without-head-restores-nothing.md): An archive that had lost its `head` file was taken for no archive
 - [attacker-refused-its-view](attacker-refused-its-view.md): The drill's attacker gave up at a relay's first refusal
 - [attacker-stopped-by-resets](attacker-stopped-by-resets.md): The drill's attacker could not see its targets past a reset
 - [away-zone-vouches-for-old-disks](away-zone-vouches-for-old-disks.md): A zone that had been away vouched for two old ledger disks
@@ -55,6 +56,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [clear-and-animated-pictures](clear-and-animated-pictures.md): The model saw a clear PNG as black, and one frame of an animation
 - [clock-jump-drops-draw](clock-jump-drops-draw.md): A step of the clock dropped a prepared draw for free
 - [close-drops-second-cancel](close-drops-second-cancel.md): Closing a client dropped its second cancel
+- [closing-races-cancel](closing-races-cancel.md): Closing a client just after a cancel left the node writing
 - [cold-start-waits-for-third-spender](cold-start-waits-for-third-spender.md): A cold start waits for a third spender
 - [conditional-property-cannot-be-written](conditional-property-cannot-be-written.md): A property under `then`, or one that was only required, could never be written
 - [conditions-double-a-tool](conditions-double-a-tool.md): Each conditional rule doubled a tool
@@ -114,6 +116,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [evening-halts-sound-rollout](evening-halts-sound-rollout.md): Stopping machines in the evening halted a sound rollout
 - [excepted-rollback-leaves-no-way-back](excepted-rollback-leaves-no-way-back.md): A rollback that excepted every seat left no way back
 - [expression-unchecked-beside-stop](expression-unchecked-beside-stop.md): An answer to a pattern went unchecked beside `stop` or reasoning
+- [extra-message-parts-or-joins-chats](extra-message-parts-or-joins-chats.md): One more message in each request gave every turn a new seat, or all chats one
 - [failed-reclaim-splits-witnesses](failed-reclaim-splits-witnesses.md): A reclaim that failed once was followed by a fork
 - [failed-reclaim-stalls-leader](failed-reclaim-stalls-leader.md): A reclaim that failed once stalled the log until its leader restarted
 - [failed-seat-sent-back-at-every-step](failed-seat-sent-back-at-every-step.md): A failed seat was sent back ten times a second
@@ -180,6 +183,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [heif-keeps-colour-profile](heif-keeps-colour-profile.md): A HEIF or AVIF kept its ICC profile
 - [heif-keeps-thumbnail](heif-keeps-thumbnail.md): A HEIF kept its thumbnails and other pictures
 - [held-first-output-takes-a-chunk-along](held-first-output-takes-a-chunk-along.md): A near seat's first output could take the next chunk along
+- [held-seats-in-a-trial](held-seats-in-a-trial.md): Seats that are held out were misjudged in a rollout's trial
 - [hello-over-ipv6-minimum](hello-over-ipv6-minimum.md): The phone's QUIC hello was too large for the smallest IPv6 path
 - [helm-rollback-never-reaches-broken-pod](helm-rollback-never-reaches-broken-pod.md): Undoing a Helm upgrade never reached the broken pod
 - [helper-passes-answer-cut-at-limit](helper-passes-answer-cut-at-limit.md): A busy loop over `.stream()` never learnt that its answer had met the limit
@@ -222,6 +226,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [late-replica-voids-new-epoch](late-replica-voids-new-epoch.md): The slower of two damaged replicas voided the new epoch too
 - [late-spender-ignored](late-spender-ignored.md): A gateway that knew nothing vouched for two old ledger disks
 - [late-spender-recalls-refilled-replica](late-spender-recalls-refilled-replica.md): A late spender made a refilled replica pass for damaged
+- [late-storage-takes-the-blame](late-storage-takes-the-blame.md): A question that its region had failed ended in `storage-failed`
 - [late-witnesses-ahead-stop-log](late-witnesses-ahead-stop-log.md): Two witnesses on a dead branch stranded each one that restarted
 - [ledger-outage-blocks-resumes](ledger-outage-blocks-resumes.md): A gateway with no ledger got no resumes
 - [ledger-pause-loses-quota](ledger-pause-loses-quota.md): A pause of the ledger cost an account its quota
@@ -250,6 +255,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [lost-digest-key-bound-for-good](lost-digest-key-bound-for-good.md): A digest key that was lost with the desk stopped all tokens for good
 - [lost-disk-in-log-outage-gets-no-keys](lost-disk-in-log-outage-gets-no-keys.md): A machine that lost its disk while the log was down got no keys
 - [lost-disk-outranks-cosigned-entries](lost-disk-outranks-cosigned-entries.md): A lost disk that turned up outranked cosigned entries
+- [lost-disks-take-names-of-releases](lost-disks-take-names-of-releases.md): A reclaim or a restore forgot the name of every release
 - [lost-replies-cost-quota](lost-replies-cost-quota.md): Lost replies cost quota
 - [lying-gateway-evicts-survivors](lying-gateway-evicts-survivors.md): With most seats dead, one gateway could evict the survivors
 - [machine-replaced-in-upgrade-accepted](machine-replaced-in-upgrade-accepted.md): A machine that was replaced during an upgrade was still accepted
@@ -279,6 +285,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [morning-halt-is-called-a-downgrade](morning-halt-is-called-a-downgrade.md): The monitor called a halted trial a downgrade, in a change of shift
 - [morning-rollback-skips-day-seats](morning-rollback-skips-day-seats.md): A rollback in a change of shift left most seats on the bad release
 - [morning-rollout-is-called-a-dip](morning-rollout-is-called-a-dip.md): The monitor accused a rollout that ran into the morning
+- [moved-seat-skips-chip-check](moved-seat-skips-chip-check.md): A seat that changed pools skipped the check of its chip
 - [moved-seats-never-approved](moved-seats-never-approved.md): A small pool could not take a seat from another
 - [mp3-cut-and-tags](mp3-cut-and-tags.md): An MP3 lost the end of its sound
 - [mp3-tags-survive](mp3-tags-survive.md): An MP3 kept the tags in its middle and at its end
@@ -292,6 +299,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [new-monitor-accuses-second-pool](new-monitor-accuses-second-pool.md): A new monitor accused a sound rollout in the second pool
 - [new-monitor-blind-to-held-fleet](new-monitor-blind-to-held-fleet.md): A new monitor excused a fleet that was held at 70% after a rollout
 - [new-peer-stops-witnesses](new-peer-stops-witnesses.md): A new peer stops the witnesses while two are dead
+- [new-pool-keeps-old-release](new-pool-keeps-old-release.md): Seats that moved to a new pool kept their old pool's release
 - [new-provider-key-signs-out](new-provider-key-signs-out.md): A good JWT under the provider's new key was called unauthorized
 - [new-root-voids-silent-seats-quote](new-root-voids-silent-seats-quote.md): A new trust root left a seat listed that every phone refused
 - [new-shard-restarts-the-log](new-shard-restarts-the-log.md): A new shard needed a restart of the log
@@ -303,6 +311,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [no-alert-under-the-roster](no-alert-under-the-roster.md): Nothing warned the operator before phones refused a fleet under 80% of its roster
 - [no-finish-reason](no-finish-reason.md): An answer with no finish reason passed for a finished one
 - [no-rollback-after-upgrade](no-rollback-after-upgrade.md): The last rollout before an upgrade could not be rolled back
+- [node-exit-drops-cancel](node-exit-drops-cancel.md): A Node.js script that left an answer and ended never freed the node
 - [node-ignores-extra-authorities](node-ignores-extra-authorities.md): The npm package ignored an added authority
 - [node-offline-on-slow-link](node-offline-on-slow-link.md): Under Node.js a slow link was `offline`
 - [npm-photo-batch-fails](npm-photo-batch-fails.md): Under Node.js a batch of photos failed nearly whole
@@ -322,6 +331,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [old-disk-stops-log-of-three](old-disk-stops-log-of-three.md): A disk of five stopped a log of three
 - [old-disk-stops-replica-of-five](old-disk-stops-replica-of-five.md): A disk of three could not return among five
 - [old-empty-replicas-after-restore](old-empty-replicas-after-restore.md): An empty replica of `04e153e` never learnt the era
+- [old-replacement-blocks-void](old-replacement-blocks-void.md): In an upgrade, a replica that `dd575e06` had replaced kept its shard from voiding
 - [old-secrets-undo-tls-rotation](old-secrets-undo-tls-rotation.md): Old secrets undid a TLS rotation
 - [old-topology-brings-back-witness](old-topology-brings-back-witness.md): An older topology brought removed witnesses back
 - [old-topology-undoes-replacement](old-topology-undoes-replacement.md): An older topology undid a replacement
@@ -365,6 +375,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [page-counts-retired-seats](page-counts-retired-seats.md): The monitor's page counted retired seats in a rollout
 - [page-freezes-under-selection](page-freezes-under-selection.md): Selected text froze its part of the monitor's page
 - [page-passes-cut-answer](page-passes-cut-answer.md): The chat page showed a cut answer as finished
+- [page-passes-filtered-answer](page-passes-filtered-answer.md): The chat page showed an answer that a filter had cut as finished
 - [page-shows-old-verdict](page-shows-old-verdict.md): Back showed the monitor's old verdict
 - [page-states-wrong-times](page-states-wrong-times.md): The monitor's page gave bounds as times
 - [page-stays-red-after-dip](page-stays-red-after-dip.md): The monitor's page did not say that a dip was over
@@ -376,6 +387,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [photo-behind-a-5-s-queue](photo-behind-a-5-s-queue.md): Behind a queue of 5 s, a large question waits out its deadline
 - [photo-sent-three-times-misses-deadline](photo-sent-three-times-misses-deadline.md): A photo that was sent again reached no node for 16 s
 - [photo-stuck-behind-bought-relay](photo-stuck-behind-bought-relay.md): Behind a bought relay, one paused gateway failed photos
+- [placeholder-finishes-earlier-answer](placeholder-finishes-earlier-answer.md): A stopped answer before an empty one was taken for the start of the next
 - [plain-resume-looks-like-overload](plain-resume-looks-like-overload.md): Resumes in plain mode look like overload
 - [planned-restart-loses-credit](planned-restart-loses-credit.md): A planned restart of an issuer lost each account's credit
 - [port-taken](port-taken.md): Another local user takes the proxy's port while it is down
@@ -403,9 +415,11 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [redraws-that-could-not-help](redraws-that-could-not-help.md): Redraws were spent where no other seat could help
 - [refilled-issuers-stop-deputising](refilled-issuers-stop-deputising.md): Issuers that lost their disks in an outage of the log stopped deputising
 - [refusal-after-midnight-counts-for-yesterday](refusal-after-midnight-counts-for-yesterday.md): A true refusal just after midnight left Status at the whole quota
+- [refusal-outlives-failed-request](refusal-outlives-failed-request.md): An issuer said that the quota was used up while a request could still return it
 - [refusals-bring-on-a-refill](refusals-bring-on-a-refill.md): Refusals brought on a light user's next refill
 - [refused-claim-behind-an-array](refused-claim-behind-an-array.md): A `refuse` rule that pointed through a list never matched
 - [refused-restore-unlinks-raft-file](refused-restore-unlinks-raft-file.md): A refused restore took a running replica's Raft file from under it
+- [regenerated-turn-visits-old-seats](regenerated-turn-visits-old-seats.md): A regenerated second turn went, for nothing, to other chats' seats
 - [region-cut-skips-trial](region-cut-skips-trial.md): A broken release reached a whole pool at once
 - [relay-authority-locks-out-app-team](relay-authority-locks-out-app-team.md): A new TLS authority for the relays locked the app team out
 - [relay-ready-before-its-port](relay-ready-before-its-port.md): A relay said `ready` before its port was open
@@ -465,6 +479,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [resumes-choke-a-slow-link](resumes-choke-a-slow-link.md): Resumes choked a slow link, and the answer ran twice
 - [resumes-look-like-overload](resumes-look-like-overload.md): An idle relay refused phones when resumed answers ended
 - [resumes-starve-a-seat](resumes-starve-a-seat.md): Forged resumes used up a seat's share
+- [retired-authority-evicts-seats](retired-authority-evicts-seats.md): Retiring the operator's TLS authority evicted sound seats
 - [retired-log-key-survives](retired-log-key-survives.md): A retired key survived in a temporary file
 - [retried-verdict-wins-draw](retried-verdict-wins-draw.md): An SDK's retry of a node's verdict won a draw
 - [returning-gateway-voids-sound-epoch](returning-gateway-voids-sound-epoch.md): A gateway that had missed a shard's new start voided a sound epoch
@@ -498,6 +513,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [safe-to-stop-beside-unpaired-peers](safe-to-stop-beside-unpaired-peers.md): A shard burned every token after stops that were called safe
 - [same-opening-steals-chat](same-opening-steals-chat.md): A second chat with the same opening took the first from its seat
 - [scanner-tiff](scanner-tiff.md): A scanner's TIFF lost its picture
+- [schema-stops-unparted-reasoning](schema-stops-unparted-reasoning.md): With `--reasoning-format none`, a schema kept the model from reasoning
 - [scrub-burns-open-claims](scrub-burns-open-claims.md): A mended journal turned open claims into spends
 - [sdk-7-passes-aborted-answer](sdk-7-passes-aborted-answer.md): Version 7 of OpenAI's SDK ended an aborted stream quietly
 - [seat-added-in-rollout](seat-added-in-rollout.md): A seat that was added during a rollout kept the old release
@@ -527,6 +543,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [sibling-in-another-case-ends-node](sibling-in-another-case-ends-node.md): A new file whose name differed only in case ended the node
 - [sick-servers-say-ready](sick-servers-say-ready.md): Servers whose copy of the log had frozen said that they were ready
 - [sideways-photo](sideways-photo.md): The model saw a portrait photo sideways
+- [sideways-progressive-is-rejected](sideways-progressive-is-rejected.md): A sideways progressive JPEG with restart markers is rejected
 - [silent-address-stops-log](silent-address-stops-log.md): A silent IPv6 route to the witnesses stopped the log
 - [silent-platform-stalls-rollout](silent-platform-stalls-rollout.md): One silent platform stalled a rollout for ever
 - [silent-second-replica-gets-no-spend](silent-second-replica-gets-no-spend.md): Two slow disks lost their tokens again
@@ -554,6 +571,8 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [sound-region-never-tried](sound-region-never-tried.md): A phone never tried a sound region
 - [sound-replica-voids-shard-of-five](sound-replica-voids-shard-of-five.md): A sound replica voided a shard of five
 - [sound-requests-rejected](sound-requests-rejected.md): Sound requests were `rejected`
+- [spare-token-lures-into-dead-issuers](spare-token-lures-into-dead-issuers.md): A token of one region let a question draw in another, whose issuers were dead
+- [spender-reaches-old-disks-in-turn](spender-reaches-old-disks-in-turn.md): A spender that reached two old ledger disks in turn showed only one
 - [spenders-forget-a-replacement](spenders-forget-a-replacement.md): One ballot made spenders forget a replacement
 - [spenders-in-two-zones](spenders-in-two-zones.md): With spenders in only two zones, the smaller cannot restart the ledger
 - [split-authorities-stop-nodes](split-authorities-stop-nodes.md): Once a machine had been replaced, no node could start
@@ -564,6 +583,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [stale-view-outlasts-30-s](stale-view-outlasts-30-s.md): A question was sealed to a seat 47 s after its retirement
 - [stalled-caller-keeps-proxy-from-stopping](stalled-caller-keeps-proxy-from-stopping.md): A caller that has stopped reading keeps a proxy from exiting
 - [stalled-guests-hold-descriptors](stalled-guests-hold-descriptors.md): A body that never came, or a response that was never read, held a descriptor for good
+- [start-in-parts-is-checked-joined](start-in-parts-is-checked-joined.md): A start of the answer in several parts was checked as one text, and shown as several
 - [state-confirms-guess](state-confirms-guess.md): A copy of the device's state confirms a guess at a recent question (open)
 - [status-shows-each-outcome](status-shows-each-outcome.md): `status` showed what became of each question
 - [steering-alarm-wrong](steering-alarm-wrong.md): The steering alarm came late for some failures
@@ -588,6 +608,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [streamed-ending-is-lost](streamed-ending-is-lost.md): An answer lost its last letters
 - [strict-tool-with-no-arguments](strict-tool-with-no-arguments.md): A strict tool with no arguments was rejected, or got invented ones
 - [succeeded-root-said-in-force](succeeded-root-said-in-force.md): A trust root that had been succeeded was said to be in force
+- [swapped-hosts-cannot-move-in-turn](swapped-hosts-cannot-move-in-turn.md): The upgrade's steps could not mend two hosts that had changed regions
 - [tagged-calls-change-values](tagged-calls-change-values.md): Calls that are written as tags lost null and white space
 - [tags-that-keep-nothing-apart](tags-that-keep-nothing-apart.md): A tag with both a `const` and an `enum` let a union end a node
 - [template-drops-messages](template-drops-messages.md): The model never saw a second system message
@@ -656,6 +677,7 @@ The finders were models, testing the unchanged programs. The [manual](../../docs
 - [void-by-stale-manifest](void-by-stale-manifest.md): A shard voided by a stale manifest, and accepted tokens twice
 - [voteless-replica-says-ready](voteless-replica-says-ready.md): A ledger replica that could not vote said `ready`
 - [waiting-embeddings-block-chats](waiting-embeddings-block-chats.md): Embeddings that waited took every slot
+- [waiting-order-says-not-leader](waiting-order-says-not-leader.md): An order that the leader could not finish failed with "not-leader"
 - [wav-tags-pass-as-sound](wav-tags-pass-as-sound.md): Tags after an unfinished WAV's samples went along as sound
 - [weak-evidence-passes](weak-evidence-passes.md): Weak hardware evidence passed
 - [white-ground-hides-writing](white-ground-hides-writing.md): A white ground hid white writing, and only PNG got one

@@ -33,7 +33,7 @@ type pooled struct {
 	dead     manifest.Roster
 	bad      attest.Measurement
 	cut      bool   // gateways reach no seat
-	least [3]int // live seats of each pool
+	least    [3]int // live seats of each pool
 	// earlierLog has an earlier release write the manifests.
 	earlierLog bool
 	excused    int // times that scale found a seat restarting before its drain was over
