@@ -12,6 +12,15 @@ So b took its copy of a for sound.
 
 **A first try voided twice.** When the spender reached b in a later epoch, b was recalled and voided that one too, in 6 of 20 schedules. A voting replica that learns of a peer's voiding now disregards the marks from before it, as one that restarts did already.
 
+**That was wrong in two ways for shards of five**, as another independent test found on real processes.
+
+| Fault | Cause | Fix, and test |
+|---|---|---|
+| One old disk voided a sound shard. It was a regression | Two peers had restarted while the replica was cut off, and it took their new runs for lost ones | The sighting's number must be no higher than the copied run's. `sim.TestSchedulesOfFiveTakeNoLaterRunForALostOne` |
+| With one replica down, 100 of 100 tokens were still accepted twice | The replica only counted old peers. Short of a quorum it refilled from one | Such a peer now counts as damaged, so the replica waits for three sound ones, or voids. `sim.TestSchedulesOfFiveRefillFromNoPeerThatASpenderHasShownToBeOld` |
+
+The simulation's random schedules had found neither, and no scripted one had five replicas.
+
 **Weighed and dropped.** b could drop its source of a when it sees a recalled. Its next restart would then copy the refilled a, and hide the loss again.
 
 **Tests.** `sim.TestSchedulesWithASpenderThatReachesTwoOldDisksInTurn` accepted a token twice at seed 0. The simulation has two more weakened rules, and its oracles are unchanged.

@@ -27,6 +27,8 @@ type peer struct {
 	source Source
 	until  Position
 	heads  []Position
+	// number is the latest that any of its runs was known to have by then.
+	number RunNumber
 	// copied says that we hold the peer's journal up to until. copiedOnce stays set when the peer must be asked anew.
 	copied, copiedOnce bool
 	// skipped says that we vote without having copied the peer, and have yet to announce this run to it.
@@ -141,13 +143,14 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		return AskAgain
 	case req.Step == Announce:
 		r.runs[from], p.source = reply.Run, r.sourceIn(from, reply)
-		r.noteOldPeers()
 		for _, size := range reply.Sizes {
 			if int(size.Held) > 2*r.Held(size.Epoch) {
 				r.set(size.Epoch).Reserve(int(size.Held))
 			}
 		}
 		p.next, p.run, p.health, p.until = Copy, reply.Run, reply.Health, reply.Head
+		p.number = r.state.Numbers[from]
+		r.noteOldPeers()
 		return AskAgain
 	}
 	if r.state.Copied[from] != reply.Next {

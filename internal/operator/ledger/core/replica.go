@@ -47,10 +47,11 @@ type Replica struct {
 	together, recalled bool
 	// sawDamage has bit i set if peer i was damaged while this run's disk seemed sound. besideDamage says
 	// that the run was then recalled: that peer has refilled from an old disk, though it looks sound by now.
-	// It is also set if the spender that showed this disk to be old, whose sightings accusing has, shows the same of its peers.
 	sawDamage    uint8
 	besideDamage bool
-	accusing     [MaxReplicas]Sighting
+	// accusing has the sightings of the spender that showed this disk to be old. oldPeers has bit i set if they show the same of peer i.
+	accusing [MaxReplicas]Sighting
+	oldPeers uint8
 	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.
 	wouldVoidBelow uint32
 	// heldKeys and loggedKeys have the check value of each digest key, by ID: of the replica's own, and as the log gives it.

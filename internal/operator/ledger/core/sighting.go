@@ -77,7 +77,7 @@ func (r *Replica) Show(seen Showing) (recalled bool) {
 		r.noteOldPeers()
 	}
 	if recalled {
-		r.voting, r.recalled, r.besideDamage = false, true, r.besideDamage || r.sawDamage != 0
+		r.voting, r.recalled, r.besideDamage = false, true, r.sawDamage != 0
 		for i := range r.peers {
 			r.peers[i] = peer{challenge: r.peers[i].challenge}
 		}

@@ -88,16 +88,22 @@ func (r *Replica) sawPast(peer int, source Source, s Sighting) bool {
 	return s.Mark > source.Mark && s.Run != source.Run && s.Run != r.runs[peer] && !slices.Contains(r.ended, s.Run)
 }
 
-// noteOldPeers judges this run's copies by the spender that showed its disk to be old. That spender may not reach
-// the peers until it has counted new ballots of this replica, and then it can no longer show them that a quorum went back.
+// noteOldPeers judges this run's copies by the spender that showed its disk to be old. A peer that went back too counts as damaged,
+// whatever it says. That spender may not reach it until it has counted new ballots of this replica, and then it can no longer show the loss.
 func (r *Replica) noteOldPeers() {
-	old := 1
 	for i, s := range r.accusing {
-		if source := r.peers[i].source; s.Run != 0 && source.By != 0 && r.sawPast(i, source, s) {
-			old++
+		p := &r.peers[i]
+		// One of five can restart unknown to this replica, so only its number shows that a run came before the copy.
+		earlier := r.config.Shape == Three || s.Number != 0 && s.Number <= p.number
+		if earlier && s.Run != 0 && p.source.By != 0 && r.sawPast(i, p.source, s) {
+			r.oldPeers |= 1 << i
+		}
+		if r.oldPeers&(1<<i) != 0 {
+			p.health = Damaged
 		}
 	}
-	r.besideDamage = r.besideDamage || old >= r.config.Shape.Quorum()
 }
 
-func (r *Replica) forgetOldPeers() { r.accusing, r.besideDamage = [MaxReplicas]Sighting{}, false }
+func (r *Replica) forgetOldPeers() {
+	r.accusing, r.oldPeers, r.besideDamage = [MaxReplicas]Sighting{}, 0, false
+}

@@ -77,3 +77,80 @@ func TestSchedulesOfFiveWithTwoLostDisks(t *testing.T) {
 		}
 	}
 }
+
+// goBackUnseenOfFive has replicas 0, 1 and 2 alone accept tokens, and puts the first few back to before that.
+// It returns the sightings of the only spender that saw it. Those that went back are down, and so is replica 2.
+func (w *world) goBackUnseenOfFive(old int) (away [core.MaxReplicas]core.Sighting) {
+	var snapshots []*disk
+	for _, m := range w.machines[:old] {
+		snapshots = append(snapshots, m.disk.afterPowerLoss())
+	}
+	others, cut := w.seen, [core.MaxReplicas]int{never, never, never, never, never}
+	w.cutUntil = [core.MaxReplicas][core.MaxReplicas]int{cut, cut, cut, cut, cut}
+	w.pass(400, func() {})
+	w.pass(60, func() { w.spendWithout(w.newSpend(core.Tokens), 3, 4) })
+	w.pass(400, func() {})
+	for _, m := range w.machines[:3] {
+		m.retire()
+	}
+	w.pass(400, func() {})
+	for i, d := range snapshots {
+		w.machines[i].disk = d
+	}
+	away, w.seen, w.cutUntil = w.seen, others, [core.MaxReplicas][core.MaxReplicas]int{}
+	return away
+}
+
+func (w *world) revive(machines ...*machine) {
+	for _, m := range machines {
+		m.retired = false
+		m.start()
+	}
+}
+
+// Replicas 0 and 1 are old, and replica 2, which has what they lost, is down. A late spender reaches replica 0.
+func TestSchedulesOfFiveRefillFromNoPeerThatASpenderHasShownToBeOld(t *testing.T) {
+	for seed := range uint64(4) {
+		w := fiveInService(t, seed)
+		a := w.machines[0]
+		away := w.goBackUnseenOfFive(2)
+		w.revive(w.machines[:2]...)
+		w.vote(w.machines[:2]...)
+		w.pass(1000, func() {})
+		a.process.show(away)
+		if w.pass(4000, func() {}); a.process.replica.Voting() {
+			t.Fatalf("seed %d: replica 0 votes without the lost spends", seed)
+		}
+		w.revive(w.machines[2])
+		w.vote(w.machines...)
+		w.restartInTurn(w.machines[1])
+		if w.settle(); w.failure != nil || w.voids > 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
+
+// Replica 0 has made good an old disk. It is cut off while two peers restart, and a late spender shows it their new runs.
+func TestSchedulesOfFiveTakeNoLaterRunForALostOne(t *testing.T) {
+	for seed := range uint64(4) {
+		w := fiveInService(t, seed)
+		a := w.machines[0]
+		away := w.goBackUnseenOfFive(1)
+		w.cutUntil[0][4] = never // so that it copies the two that restart
+		w.revive(w.machines[:3]...)
+		w.vote(w.machines...)
+		w.pass(1000, func() {})
+		for i := 1; i < 5; i++ {
+			w.cutUntil[0][i], w.cutUntil[i][0] = never, never
+		}
+		w.restartInTurn(w.machines[1:3]...)
+		w.pass(20, func() { w.spendWithout(w.newSpend(core.Tokens), 0, 4) })
+		w.pass(400, func() {})
+		copy(away[1:], w.seen[1:])
+		a.process.show(away)
+		w.cutUntil = [core.MaxReplicas][core.MaxReplicas]int{}
+		if w.settle(); w.failure != nil || w.voids > 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
