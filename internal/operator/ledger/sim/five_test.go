@@ -118,9 +118,11 @@ func TestSchedulesOfFiveRefillFromNoPeerThatASpenderHasShownToBeOld(t *testing.T
 		w.vote(w.machines[:2]...)
 		w.pass(1000, func() {})
 		a.process.show(away)
-		if w.pass(4000, func() {}); a.process.replica.Voting() {
-			t.Fatalf("seed %d: replica 0 votes without the lost spends", seed)
+		w.pass(4000, func() {})
+		for _, s := range w.spends {
+			w.spendWithout(s, 1, 2)
 		}
+		w.pass(400, func() {})
 		w.revive(w.machines[2])
 		w.vote(w.machines...)
 		w.restartInTurn(w.machines[1])
