@@ -42,6 +42,9 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Two kinds of media | `photo.AnMP3InFreeFormatIsRefused`, `photo.ABitmapThatWrapsAPNGIsRefused` | [The rest of a fix](bugs/odd-media-files.md) |
 | A seat breaks off openings | `draw.ASeatThatBreaksOffUnnamedOpeningsKeepsWhicheverGoesOn`, `scenario.AVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings` | [Proof and attempts](unnamed-chats.md) |
 | A regenerated turn visits other seats | `scenario.ARegeneratedSecondTurnGoesToChatsThatOpenedAlikeSince` | [The rest of a fix](bugs/regenerated-turn-visits-old-seats.md) |
+| A regenerated later turn does too | `scenario.ARegeneratedThirdTurnGoesToChatsThatBeganAlike` | [Not tried](bugs/regenerated-turn-visits-old-seats.md) |
+| Chats with notes join | `scenario.ChatsWithAButtonAndNotesJoinOnOneSeat` | [Not tried](bugs/noted-chats-join-on-one-seat.md) |
+| A reminder or a record parts a chat | `scenario.AnExtraMessageOfTheUsersPartsAChatWhoseLastAnswerDoesNotComeBack` | [Not tried](bugs/extra-message-parts-or-joins-chats.md) |
 | A foreseen text attracts older chats | `scenario.ASeatThatGivesWhatTheAppKeepsAttractsChatsThatOpenedEarlier` | The cost of that fix |
 | The app writes for the assistant | `scenario.MessagesThatTheAppWritesForTheAssistantPartOrJoinChats` | [The rest of a fix](bugs/extra-message-parts-or-joins-chats.md) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |

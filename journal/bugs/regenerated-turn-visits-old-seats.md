@@ -20,6 +20,8 @@ Two more conditions confine the second story. A must have opened after W, so a s
 It then reads each older chat with the same opening that is still waiting for its second turn.
 
 **What is left of the old fault.** If a chat has opened alike *since*, or the app rewrites answers, or two chats were given the same answer, a regenerated second turn still visits waiting chats' seats.
+A second independent test found that a later turn does too, if chats share the user's words of all earlier ones, as after a button and "Yes". One chat met 11 seats of 16.
+The fix does not reach that, since a chat records only its first turn as it came back. Nothing was tried. `TestKnownIssueARegeneratedThirdTurnGoesToChatsThatBeganAlike` shows it.
 
 **Tests,** in `scenario`: `TestARegeneratedSecondTurnKeepsItsSeat`, `TestASeatThatGivesWhatTheAppKeepsAttractsNoOtherChat`,
 `TestKnownIssueASeatThatGivesWhatTheAppKeepsAttractsChatsThatOpenedEarlier` and `TestKnownIssueARegeneratedSecondTurnGoesToChatsThatOpenedAlikeSince`.

@@ -53,7 +53,7 @@ func (h habit) draws(p *phone, f *fabrictest.Fabric, chats int) int {
 	for n := range chats {
 		history := []message{says("system", "Be kind.")}
 		for turn, words := range []string{"Check my symptoms", fmt.Sprint("My secret is ", n), fmt.Sprint("And another is ", n)} {
-			answer := fmt.Sprintf("%d%d is what I make of it, as far as anybody can tell from so far away", n, turn)
+			answer := answerOf(n, turn)
 			f.Engine = func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
 				return reply(q, write, answer)
 			}
@@ -112,15 +112,7 @@ var buttonWords = says("user", "Check my symptoms")
 
 // ask sends the button's words and any later messages, and returns the seat that gave the answer.
 func (a *buttonApp) ask(answer string, later ...message) uint32 {
-	a.fabric.Engine = func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
-		return reply(q, write, answer)
-	}
-	a.fillWallet()
-	if err := a.send(append([]message{buttonWords}, later...)...); err != nil {
-		a.t.Fatal(err)
-	}
-	a.settle()
-	return a.seals[len(a.seals)-1].Seat
+	return a.seatOf(answer, append([]message{buttonWords}, later...)...)
 }
 
 func (a *buttonApp) goOn(kept, words string) uint32 {
@@ -201,4 +193,77 @@ func TestKnownIssueARegeneratedSecondTurnGoesToChatsThatOpenedAlikeSince(t *test
 		other := app.ask("another answer")
 		known.Issue(t, app.goOn("one answer", "since Monday") == other, "the turn went to the other chat's seat")
 	})
+}
+
+// seatOf sends a request, and returns the seat that gave the answer.
+func (p *phone) seatOf(answer string, messages ...message) uint32 {
+	p.fabric.Engine = func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+		return reply(q, write, answer)
+	}
+	p.fillWallet()
+	if err := p.send(messages...); err != nil {
+		p.t.Fatal(err)
+	}
+	p.settle()
+	return p.seals[len(p.seals)-1].Seat
+}
+
+// answerOf has enough letters to be known by itself.
+func answerOf(chat, turn int) string {
+	return fmt.Sprintf("%d%d is what I make of it, as far as anybody can tell from so far away", chat, turn)
+}
+
+// journal/bugs/noted-chats-join-on-one-seat.md has the story.
+func TestKnownIssueChatsWithAButtonAndNotesJoinOnOneSeat(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		histories, readers := make([][]message, 6), map[uint32]bool{}
+		for turn := range 3 {
+			clear(readers)
+			for n, history := range histories {
+				words := []string{"Check my symptoms", "Yes", fmt.Sprint("My secret is ", n)}[turn]
+				noted := says("user", fmt.Sprintf("Notes: %d %d\n\n%s", n, turn, words))
+				readers[p.seatOf(answerOf(n, turn), append(slices.Clip(history), noted)...)] = true
+				histories[n] = append(history, says("user", words), says("assistant", answerOf(n, turn)))
+			}
+		}
+		known.Issue(t, len(readers) <= 2, "the secrets of 6 chats went to %d seats", len(readers))
+	})
+}
+
+func TestKnownIssueARegeneratedThirdTurnGoesToChatsThatBeganAlike(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		var history []message
+		for n := range 6 {
+			history = nil
+			for turn, words := range []string{"Check my symptoms", "Yes"} {
+				history = append(history, says("user", words))
+				p.seatOf(answerOf(n, turn), history...)
+				history = append(history, says("assistant", answerOf(n, turn)))
+			}
+		}
+		readers := map[uint32]bool{}
+		for range 6 {
+			readers[p.seatOf("Very well.", append(slices.Clip(history), says("user", "My secret"))...)] = true
+		}
+		known.Issue(t, len(readers) > 1, "one turn met %d seats", len(readers))
+	})
+}
+
+func TestKnownIssueAnExtraMessageOfTheUsersPartsAChatWhoseLastAnswerDoesNotComeBack(t *testing.T) {
+	first, second := says("user", "I have had a rash since Monday"), says("user", "It has spread to my other arm")
+	extra := says("user", "The patient's record: no allergies.")
+	again := []message{first, says("assistant", answerOf(0, 0)), second, extra}
+	for name, requests := range map[string][][]message{
+		"a record, and a summary":            {{extra, first}, {first, says("assistant", "In short: wait."), extra, second}},
+		"a reminder, and a regenerated turn": {{first, extra}, again, again},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateChats(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+				for turn, request := range requests {
+					p.seatOf(answerOf(0, turn), request...)
+				}
+				known.Issue(t, p.freeDraws() > 1, "one chat made %d draws", p.freeDraws())
+			})
+		})
+	}
 }
