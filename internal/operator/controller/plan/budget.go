@@ -59,7 +59,7 @@ func (p *step) budgetIn(ahead time.Duration) *budget {
 	}
 	for i, s := range p.Seats {
 		if !p.inService(i) {
-			if s.Move == restarting && p.atStake(i) && p.awaited(i) {
+			if s.Move == restarting && !p.health(i).Ready && p.atStake(i) && p.awaited(i) {
 				b.unproven++
 			}
 			continue

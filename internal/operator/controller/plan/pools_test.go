@@ -32,8 +32,10 @@ type pooled struct {
 	upAt     [50]time.Time
 	dead     manifest.Roster
 	bad      attest.Measurement
-	cut      bool   // gateways reach no seat
-	least    [3]int // live seats of each pool
+	cut      bool // gateways reach no seat
+	// unreached seats run, and no gateway reaches them.
+	unreached manifest.Roster
+	least     [3]int // live seats of each pool
 	// earlierLog has an earlier release write the manifests.
 	earlierLog bool
 	excused    int // times that scale found a seat restarting before its drain was over
@@ -104,7 +106,7 @@ func (w *pooled) run(d time.Duration) {
 			}
 			node.Seat, node.Ready = seat, node.Running != attest.Measurement{} && node.Running != w.bad && w.now.After(w.upAt[seat])
 			w.table.Heartbeat(w.now, health.Platform{Name: fmt.Sprint(seat)}, api.Heartbeat{Zone: fmt.Sprint(seat % 3), Seats: []api.SeatHealth{*node}})
-			if node.Ready && !w.cut {
+			if node.Ready && !w.cut && !w.unreached.Has(seat) {
 				reached = append(reached, seat)
 			}
 		}
@@ -263,6 +265,24 @@ func TestSeatsGetTheReleaseOfThePoolThatIsMadeForThem(t *testing.T) {
 	w.run(2 * time.Minute)
 	w.want(2, releaseB, 6)
 	w.want(0, releaseA, 24)
+}
+
+func TestHeldSeatsThatNoGatewayReachesHoldUpNoRollout(t *testing.T) {
+	took := func(unreached manifest.Roster) time.Duration {
+		w := newPooled(t)
+		w.check(w.fleet.OrderSeats(api.SeatOrder{Action: api.Out, Seats: seatsFrom(20, 30).Seats(), Now: true}, w.picture))
+		w.unreached = unreached
+		w.run(10 * time.Second)
+		began := w.now
+		w.roll("large", api.Rollout{Release: releaseB})
+		for w.fleet.Parts()[0].count(func(s Seat) bool { return s.Hold == "" && s.Move != moved }) > 0 && w.now.Sub(began) < time.Hour {
+			w.run(time.Second)
+		}
+		return w.now.Sub(began)
+	}
+	if usual, cut := took(manifest.NewRoster()), took(seatsFrom(20, 30)); cut > usual {
+		t.Errorf("the seats in service moved in %v, and in %v with every seat in reach", cut, usual)
+	}
 }
 
 func TestARestoreKeepsThePoolOfASeatThatIsInNoRoster(t *testing.T) {
