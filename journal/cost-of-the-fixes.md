@@ -62,3 +62,19 @@ The phone takes three or more resumes, and mostly 1 to 2 s, to find that way. Th
 Chance decides whether the leader is in the lost zone, and questions that keep drawing dead seats wait until those are out. That would explain the 1,268, but that run's logs were not kept.
 The 1,410 is not explained. The old release's one failure was in the same row, and in the run beside it.
 The trace also found [an older fault](bugs/repeated-message-waits-for-lost-replica.md).
+
+## With the fixes of spare slots, regions and calls
+
+`43fe29db` and `dd575e06` ran three times each in turn, on the same kind of machine. No run broke a promise.
+
+| | `dd575e06` | `43fe29db` |
+|---|---|---|
+| `peak:2400:80:25`: microseconds of CPU for an answer | 3,620, 3,441, 3,678 | 3,456, 3,712, 3,797 |
+| The issuer's part | 477, 459, 486 | 534, 576, 587 |
+| A chunk's added delay, p50 in ms | 8.4, 6.6, 7.8 | 17.4, 17.4, 17.5 |
+| `mobile:4000:200:30`: failed questions of 114,742 | 10,974, 14,069, 7 | 4, 116, 1 |
+| Of those, cut in mid-answer | 23, 0, 2, from the report's share | 3, 47, 0, all at their own deadlines |
+| Time stolen by the host in those runs | 5.9%, 5.1%, 1.8% | 1.9%, 10.2%, 0.1% |
+
+By the medians an answer costs 3% more, which is within the runs' spread. The issuer costs 21% more, which is not.
+Only the run with almost no stolen time cut no answer, so three clean runs in a row are still not shown.
