@@ -15,7 +15,7 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func TestGuide(t *testing.T) {
@@ -110,7 +110,7 @@ func (s *site) awaitLive(seats int) {
 
 // renew makes new certificates, calls deliver, and waits until a relay shows its new one.
 func (s *site) renew(deliver func()) {
-	root, err := trustroot.Load(s.path("app", "device.json"))
+	root, err := rootfile.Load(s.path("app", "device.json"))
 	s.must(err)
 	relay, err := url.Parse(root.Relays[0])
 	s.must(err)

@@ -25,6 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/server/patient"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -61,7 +62,7 @@ func playShare(ctx context.Context, order shareOrder) (err error) {
 	if s.config, err = blindlot.LoadConfig(s.folder.Device()); err != nil {
 		return err
 	}
-	if s.root, err = trustroot.Load(s.folder.Device()); err != nil {
+	if s.root, err = rootfile.Load(s.folder.Device()); err != nil {
 		return err
 	}
 	part := sharePart(s.Index)

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/patient"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 )
@@ -33,7 +34,7 @@ func (h *host) ageLog(ctx context.Context) ([]byte, error) {
 	if !h.plan.HasStalePhones() {
 		return []byte{}, nil
 	}
-	root, err := trustroot.Load(h.rig.Folder().Device())
+	root, err := rootfile.Load(h.rig.Folder().Device())
 	if err != nil {
 		return nil, err
 	}

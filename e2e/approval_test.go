@@ -15,7 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -86,7 +86,7 @@ func TestOnlyTheAppTeamAddsAReleaseOrASeat(t *testing.T) {
 	f.awaitLive(6)
 
 	shown := succeed(t, "approval", "show", "--config", f.Device())
-	shipped := must(trustroot.Load(writeTemp(t, []byte(succeed(t, "trust-root", "show", "--config", f.Device())))))
+	shipped := must(rootfile.Load(writeTemp(t, []byte(succeed(t, "trust-root", "show", "--config", f.Device())))))
 	if !strings.Contains(shown, "Approval 4,") || strings.Contains(shown, first) || shipped.MinApprovalSerial() != 4 {
 		t.Errorf("a new app ships with serial %d, under\n%s", shipped.MinApprovalSerial(), shown)
 	}

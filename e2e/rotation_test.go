@@ -16,7 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/drafting"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 // provision runs a provisioning command on the fleet's topology file.
@@ -57,7 +57,7 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 		awake.ask()
 	}
 
-	stranding := must(trustroot.Load(f.Device()))
+	stranding := must(rootfile.Load(f.Device()))
 	stranding.TLSRoots = string(must(authority.New("nobody's")).CertPEM)
 	ok(t, configfile.Save(f.Path("stranding.json"), stranding))
 	wantFailure(t, run("trust-root", "draft", "--config", f.Device(), "--from", f.Path("stranding.json"), "--out", f.Path("proposal.json")), 1, "would strand installed apps")
@@ -100,8 +100,8 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 	f.publish(`{"slots": 7}`) // under the new keys alone
 	f.awaitLive(seats)
 
-	first := must(trustroot.Load(f.Device()))
-	last := must(trustroot.Load(writeTemp(t, []byte(succeed(t, "trust-root", "show", "--config", f.Device())))))
+	first := must(rootfile.Load(f.Device()))
+	last := must(rootfile.Load(writeTemp(t, []byte(succeed(t, "trust-root", "show", "--config", f.Device())))))
 	if changes := drafting.Changes(first, last); last.Version != 3 || changes != "log, witnesses, hardware_authorities, min_key_lifetime, relays" ||
 		slices.Contains(last.HardwareAuthorities, first.HardwareAuthorities[0]) || slices.Contains(last.Witnesses, first.Witnesses[0]) {
 		t.Fatalf("version %d changes %s", last.Version, changes)

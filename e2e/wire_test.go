@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -26,7 +27,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
-func (f *fleet) root() *trustroot.Root { return must(trustroot.Load(f.Device())) }
+func (f *fleet) root() *trustroot.Root { return must(rootfile.Load(f.Device())) }
 
 // public returns a client for relays and issuers.
 func (f *fleet) public() *http.Client {
@@ -154,7 +155,7 @@ func (w *wire) seal(seat attest.Seat, tok token.Token) sealed {
 }
 
 func (w *wire) parcel(s sealed) parcel {
-	return w.wrap(exchange.AskRequest(s.token).Append(nil, s.envelope))
+	return w.wrap(v1phone.AskRequest(s.token).Append(nil, s.envelope))
 }
 
 // ask returns nil only if the node gave the right answer.

@@ -21,7 +21,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 // An unmodified litewitness takes over witness-1's key and address, which the topology marks as the manual says.
@@ -63,7 +63,7 @@ func TestLitewitnessCosignsTheLog(t *testing.T) {
 	stopTwo()
 	check(t, syscall.Kill(witnesses[0].PID, syscall.SIGKILL))
 
-	root, name, db := must(trustroot.Load(c.Device)), witnesses[0].Name, filepath.Join(dir, "litewitness.db")
+	root, name, db := must(rootfile.Load(c.Device)), witnesses[0].Name, filepath.Join(dir, "litewitness.db")
 	machine := filepath.Join(dir, "machines", name)
 	seed := must(config.Secret(config.Path(filepath.Join(machine, "witness.key"))))
 	key := ed25519.NewKeyFromSeed(seed[:])

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/v1phone"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange"
@@ -19,7 +19,7 @@ import (
 )
 
 func (c *cluster) httpClient(t *testing.T) *http.Client {
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(trustroot.Load(c.Device)).CertPool()}, ForceAttemptHTTP2: true}
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(rootfile.Load(c.Device)).CertPool()}, ForceAttemptHTTP2: true}
 	t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport, Timeout: time.Minute}
 }
@@ -36,7 +36,7 @@ type outsider struct {
 
 func newOutsider(t *testing.T, relay string, chunked bool) *outsider {
 	c := runningCluster(t)
-	root := must(trustroot.Load(c.Device))
+	root := must(rootfile.Load(c.Device))
 	resp := must(c.httpClient(t).Get(relay + view.Memory{}.Path(root)))
 	defer resp.Body.Close()
 	return &outsider{c, t, relay, chunked, must(view.Verify(root, view.Memory{}, must(io.ReadAll(resp.Body)), time.Now()))}

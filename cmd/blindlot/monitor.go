@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -53,7 +54,7 @@ func runMonitor(ctx context.Context, args []string) (err error) {
 	if *once && *listen+*admin != "" {
 		return usageError("--once serves nothing, so it takes no address")
 	}
-	root, err := trustroot.Load(*configFile)
+	root, err := rootfile.Load(*configFile)
 	if err != nil {
 		return err
 	}
@@ -174,7 +175,7 @@ func checkEvidence(_ context.Context, args []string) error {
 	if *configFile == "" || len(args) != 1 {
 		return usageError("give --config and one EVIDENCE file")
 	}
-	root, err := trustroot.Load(*configFile)
+	root, err := rootfile.Load(*configFile)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func init() {
@@ -97,7 +97,7 @@ func fleetFlags(fs *flag.FlagSet, opts *provision.Options) (rootFile *string) {
 // A file that cannot be read is an error, and does not pass for a fleet that is down.
 func reachFleet(ctx context.Context, f provision.Folder, rootFile string, opts *provision.Options) error {
 	if rootFile != "" {
-		if _, err := trustroot.Load(rootFile); err != nil {
+		if _, err := rootfile.Load(rootFile); err != nil {
 			return err
 		}
 	}

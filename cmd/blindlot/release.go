@@ -17,7 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/pool"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
@@ -137,7 +137,7 @@ func checkForFleet(nodeConfig []byte, rootFile string) error {
 	if unfit == nil {
 		return nil
 	}
-	root, err := trustroot.Load(rootFile)
+	root, err := rootfile.Load(rootFile)
 	if err == nil && root.Development() {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func init() {
@@ -45,7 +46,7 @@ func reproduce(ctx context.Context, args []string) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	root, err := trustroot.Load(*config)
+	root, err := rootfile.Load(*config)
 	if err != nil {
 		return err
 	}

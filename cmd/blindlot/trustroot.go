@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -45,7 +46,7 @@ const rootConfigUsage = "a `file` with any version of the trust root, such as de
 // newestSnapshot returns the log's newest manifest. It refuses one that is too
 // old for phones, since what is drafted from that could undo later changes.
 func newestSnapshot(ctx context.Context, configFile string) (*view.Snapshot, error) {
-	shipped, err := trustroot.Load(configFile)
+	shipped, err := rootfile.Load(configFile)
 	if err != nil {
 		return nil, err
 	}

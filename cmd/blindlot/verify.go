@@ -8,7 +8,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func init() {
@@ -47,7 +47,7 @@ func runVerify(_ context.Context, args []string) error {
 		return nil
 	}
 	fmt.Printf("  hardware     %s\n  chip         %s\n", r.Hardware, r.Chip)
-	root, err := trustroot.Load(*path)
+	root, err := rootfile.Load(*path)
 	if err == nil && root.Simulated() {
 		fmt.Println("The chip is simulated, and protects nothing.")
 	}

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 // A world is a fleet behind two relays, on a clock that the test moves.
@@ -539,7 +540,7 @@ func testStillRead(t *testing.T, fixture string) {
 	w := newWorld(t, 1)
 	os.CopyFS(w.dir, os.DirFS(fixture))
 	var err error
-	if w.Root, err = trustroot.Load(filepath.Join(w.dir, "trust-root.json")); err != nil {
+	if w.Root, err = rootfile.Load(filepath.Join(w.dir, "trust-root.json")); err != nil {
 		t.Fatal(err)
 	}
 	m := w.open()

@@ -13,7 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/pool"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 // newPooledWorld has 100 seats in the pool "chat", on release 0, and 20 in "vision", on release 1. Releases 2 and 3 are their next.
@@ -115,7 +115,7 @@ func storedReport(t *testing.T, folder string) *monitor.Report {
 	w := newWorld(t, 1)
 	os.CopyFS(w.dir, os.DirFS(folder))
 	var err error
-	if w.Root, err = trustroot.Load(filepath.Join(w.dir, "trust-root.json")); err != nil {
+	if w.Root, err = rootfile.Load(filepath.Join(w.dir, "trust-root.json")); err != nil {
 		t.Fatal(err)
 	}
 	m := w.open()

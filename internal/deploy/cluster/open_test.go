@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func open(t *testing.T, dir string, note func(string)) (*Home, *trustroot.Root) {
@@ -17,7 +18,7 @@ func open(t *testing.T, dir string, note func(string)) (*Home, *trustroot.Root) 
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { h.Close() })
-	root, err := trustroot.Load(h.Folder.Device())
+	root, err := rootfile.Load(h.Folder.Device())
 	if err != nil {
 		t.Fatal(err)
 	}

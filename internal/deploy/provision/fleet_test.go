@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func fleetOf(inForce InForce) Options {
@@ -127,7 +128,7 @@ func TestTheLogIsGivenTheCheckValueOfTheDigestKeyThatWasPublished(t *testing.T) 
 func TestASigningKeyIsRetiredOnlyOnceTheFleetHasItsSuccessor(t *testing.T) {
 	for _, p := range []Party{Operator, Hardware} {
 		f, top := provisioned(t)
-		first, err := trustroot.Load(f.FirstRoot())
+		first, err := rootfile.Load(f.FirstRoot())
 		must(t, err)
 		before := copyOf(t, f)
 		must(t, RotateKey(f, top, p, Options{}))

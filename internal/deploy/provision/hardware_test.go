@@ -9,7 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/platform"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/evidence"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func TestASeatGetsOneChipForGood(t *testing.T) {
@@ -34,7 +34,7 @@ func TestASeatGetsOneChipForGood(t *testing.T) {
 	must(t, All(f, top, Options{}))
 	var cfg platform.Config
 	must(t, config.Load(f.Config(last.Name), &cfg))
-	root, err := trustroot.Load(f.Device())
+	root, err := rootfile.Load(f.Device())
 	must(t, err)
 	if cert := cfg.Seats[0].Certificate; cert.Chip != last.Chip || !cert.IssuedBy(root.HardwareAuthorities[0]) {
 		t.Errorf("the seat has the certificate %+v", cert)

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 const restoreNewer = "nothing was changed, since this folder is older than the fleet. Restore the newest backup of secrets, and take the newest public from each party"
@@ -75,7 +76,7 @@ func (j *job) lineage(fleet InForce) []*trustroot.Root {
 	if !inForce {
 		j.check(fmt.Errorf("%s: it lacks a key that the trust root in force names", restoreNewer))
 	}
-	first, err := trustroot.Load(j.folder.FirstRoot())
+	first, err := rootfile.Load(j.folder.FirstRoot())
 	if !j.check(err) {
 		return lineage
 	}

@@ -16,11 +16,12 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func TestANewRegionGetsItsOwnPeersAndAPlaceInTheNextTrustRoot(t *testing.T) {
 	f, top := gainRegion(t)
-	first, err := trustroot.Load(f.Device())
+	first, err := rootfile.Load(f.Device())
 	must(t, err)
 
 	for _, m := range slices.Concat(top.With(mtls.Relay), top.With(mtls.Gateway), top.With(mtls.Issuer), top.With(mtls.Ledger)) {
@@ -90,7 +91,7 @@ func TestATopologyThatPutsAnotherRegionFirstIsRefused(t *testing.T) {
 	f, top := gainRegion(t)
 	reordered := *top
 	reordered.Pools = slices.Concat(top.Pools[1:], top.Pools[:1])
-	first, err := trustroot.Load(f.Device())
+	first, err := rootfile.Load(f.Device())
 	must(t, err)
 	for _, inForce := range []InForce{
 		{Root: *first, Ledger: []manifest.LedgerEpoch{{Kind: manifest.Tokens, Shards: top.In("eu").Shards()}}},

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 func provisioned(t *testing.T) (Folder, *topology.Topology) {
@@ -163,7 +164,7 @@ func TestARestoredFolderIsTheSameOrIsRefused(t *testing.T) {
 
 func TestAProposalBringsBackNoRemovedKey(t *testing.T) {
 	f, top := provisioned(t)
-	first, err := trustroot.Load(f.Device())
+	first, err := rootfile.Load(f.Device())
 	must(t, err)
 	second := *first
 	second.Version = 2
@@ -185,7 +186,7 @@ func TestAProposalBringsBackNoRemovedKey(t *testing.T) {
 
 func TestAProposalKeepsABoughtRelaysAuthorityAndDropsARetiredOne(t *testing.T) {
 	f, top := provisioned(t)
-	inForce, err := trustroot.Load(f.Device())
+	inForce, err := rootfile.Load(f.Device())
 	must(t, err)
 	vendor, err := authority.New("A vendor")
 	must(t, err)

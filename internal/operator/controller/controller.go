@@ -20,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
 
 type controller struct {
@@ -61,7 +62,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	root, err := trustroot.Load(string(cfg.Controller.TrustRoot))
+	root, err := rootfile.Load(string(cfg.Controller.TrustRoot))
 	if err != nil {
 		return err
 	}

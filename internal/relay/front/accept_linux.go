@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"net/netip"
@@ -71,11 +72,14 @@ func waited(fd uintptr) time.Duration {
 	return time.Duration(info.Last_data_sent) * time.Millisecond
 }
 
+// begunName is refusal.BegunProtocol as a TLS hello lists it. No hello is parsed, since anybody may state any priority.
+var begunName = []byte(string(rune(len(refusal.BegunProtocol))) + refusal.BegunProtocol)
+
 // begun reports whether a new connection's hello states that its work has begun, and if so its source. The hello stays unread.
 func begun(fd uintptr) (source netip.Addr, stated bool) {
 	var hello [1 << 10]byte
 	n, _, err := unix.Recvfrom(int(fd), hello[:], unix.MSG_PEEK)
-	if err != nil || !refusal.StatesBegun(hello[:n]) {
+	if err != nil || !bytes.Contains(hello[:n], begunName) {
 		return source, false
 	}
 	return sourceOf(socket{peer: peerOf(fd)}.RemoteAddr().String()), true

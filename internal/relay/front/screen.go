@@ -51,7 +51,13 @@ func (p *phone) priorityOf(req *http.Request) refusal.Priority {
 	if req == pushed {
 		return p.priority
 	}
-	return refusal.ParsePriority(req.Header.Get(refusal.PriorityField))
+	value := req.Header.Get(refusal.PriorityField)
+	for priority := range refusal.Begun + 1 {
+		if priority.String() == value {
+			return priority
+		}
+	}
+	return refusal.Unstated
 }
 
 // A verdict says what to do with a request.

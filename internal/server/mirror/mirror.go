@@ -21,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -133,7 +134,7 @@ func newMirror(cfg Config, logClient, deputyClient *http.Client, dataDir config.
 	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
-	root, err := trustroot.Load(string(cfg.TrustRoot))
+	root, err := rootfile.Load(string(cfg.TrustRoot))
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -76,24 +75,6 @@ type Root struct {
 type Log struct {
 	Origin string              `json:"origin"`
 	Keys   []checkpoint.LogKey `json:"keys"`
-}
-
-// Load reads a trust root from its own file or from a device's config.
-func Load(path string) (*Root, error) {
-	var file struct {
-		Root
-		AccountToken string          `json:"account_token"`
-		Regions      []string        `json:"regions"`
-		Linger       strict.Duration `json:"linger"`
-	}
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = strict.Decode(path, data, &file)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &file.Root, nil
 }
 
 // ManifestAge returns the greatest age of a manifest.

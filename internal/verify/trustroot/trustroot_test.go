@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -117,7 +118,7 @@ func FuzzNext(f *testing.F) {
 
 // The files in testdata/v1 are never made again: every release must read them.
 func TestVersion1IsStillRead(t *testing.T) {
-	root, err := trustroot.Load("testdata/v1/trust-root.json")
+	root, err := rootfile.Load("testdata/v1/trust-root.json")
 	if err != nil {
 		t.Fatal(err)
 	}

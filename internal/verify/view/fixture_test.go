@@ -8,7 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/pool"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -22,7 +22,7 @@ func TestVersion1IsStillRead(t *testing.T) {
 		}
 		return data
 	}
-	root, err := trustroot.Load("testdata/v1/trust-root.json")
+	root, err := rootfile.Load("testdata/v1/trust-root.json")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,7 +58,7 @@ func TestVersion1IsStillRead(t *testing.T) {
 // The files in testdata/v2 are never made again either. The manifest holds approval 2,
 // whose roster lacks seat 9, and the stored view is of version 2.
 func TestAnApprovedViewIsStillRead(t *testing.T) {
-	root, err := trustroot.Load("testdata/v2/trust-root.json")
+	root, err := rootfile.Load("testdata/v2/trust-root.json")
 	if err != nil {
 		t.Fatal(err)
 	}

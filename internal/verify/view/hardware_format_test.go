@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
@@ -28,7 +29,7 @@ func TestTheFormatsOfHardwareAreStillRead(t *testing.T) {
 			}
 			return data
 		}
-		root, err := trustroot.Load("testdata/" + kind + "/trust-root.json")
+		root, err := rootfile.Load("testdata/" + kind + "/trust-root.json")
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -11,7 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -19,7 +19,7 @@ import (
 
 func TestAMemoryWithPoolsIsStillRead(t *testing.T) {
 	stored, _ := os.ReadFile("testdata/v3/memory")
-	root, err := trustroot.Load("testdata/v3/root.json")
+	root, err := rootfile.Load("testdata/v3/root.json")
 	m, parseErr := view.ParseMemory(stored)
 	if err != nil || parseErr != nil || !bytes.Equal(m.Marshal(), stored) || !slices.Equal(m.Pools().Serving("vision"), []int{1, 4, 7}) {
 		t.Fatalf("%+v, %v, %v", m.Pools(), err, parseErr)

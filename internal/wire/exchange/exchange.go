@@ -80,11 +80,6 @@ func ParseLogSize(content []byte) (uint64, error) {
 // RoomRequest returns the whole request for room. It is the same for every pool.
 func RoomRequest() []byte { return post(RoomPath).Append(nil, nil) }
 
-// AskRequest returns the head of a question. Its content is an envelope.
-func AskRequest(t token.Token) *bhttp.Request {
-	return post(AskPath, bhttp.Field{Name: "authorization", Value: t.Authorization()})
-}
-
 // MessageRequest returns the head of a version 2 message. It has a token if an
 // envelope follows its resume, and otherwise t is nil.
 func MessageRequest(t *token.Token) *bhttp.Request {

@@ -2,10 +2,8 @@
 package refusal
 
 import (
-	"bytes"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -82,11 +80,6 @@ var priorityNames = []string{Unstated: "", Spare: "spare", New: "new", Waiting: 
 // String returns the value of PriorityField.
 func (p Priority) String() string { return priorityNames[p] }
 
-// ParsePriority reads the value of PriorityField. One that it does not know is Unstated.
-func ParsePriority(value string) Priority {
-	return Priority(max(slices.Index(priorityNames, value), 0))
-}
-
 // HelloSize returns the size of the first datagram of a QUIC connection that is opened for a request with this priority.
 // A relay can read that without any of the work that a refusal is meant to spare it.
 func (p Priority) HelloSize() int { return 1280 - int(p) }
@@ -96,8 +89,3 @@ const IPv6Headers = 48
 
 // BegunProtocol is the ALPN name by which a TLS hello over TCP states Begun. No server picks it.
 const BegunProtocol = "begun"
-
-// StatesBegun reports whether the start of a TLS hello lists BegunProtocol. It parses nothing, since anybody may state any priority.
-func StatesBegun(hello []byte) bool {
-	return bytes.Contains(hello, []byte(string(rune(len(BegunProtocol)))+BegunProtocol))
-}
