@@ -197,3 +197,18 @@ func TestALingeringAnswerIsKeptForTwoMinutesUnlessItsRoomIsNeeded(t *testing.T) 
 		}
 	}
 }
+
+// Copies that share a slow link can keep a phone more than a minute behind its node.
+func TestKnownIssueAnAnswerIsForgottenWhileItsPhoneIsStillFetchingIt(t *testing.T) {
+	table := NewTable[int](1 << 20)
+	q, a := start(t, table, epoch)
+	for i := range 10 {
+		a.Append(make([]byte, 30<<10), i == 9, epoch)
+	}
+	var err error
+	var chunk uint32
+	for ; chunk < 10 && err == nil; chunk++ {
+		_, _, err = table.Obey(q.resume(chunk), epoch.Add(time.Duration(chunk)*timing.Retention/8))
+	}
+	known.Issue(t, errors.Is(err, ErrNotHeld), "a phone that advanced with each resume got %v at chunk %d", err, chunk-1)
+}
