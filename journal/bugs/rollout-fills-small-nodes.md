@@ -19,3 +19,6 @@ So a fleet that is over that load already still loses a little: a seat cannot re
 **Why the rest cannot be fixed.** A seat cannot restart without leaving the draw, so the script's 24 nodes go from 55.0% to 57.4% full, and more questions meet a full one. Nothing smaller than one seat can go.
 Waiting for a lower load would let a busy fleet keep a bad release, and making those moves free would let servers steer by saying `busy`.
 `plan.TestKnownIssueARolloutAddsToTheLoadOfSmallNodesThatAreTooFull` is expected to fail.
+
+**Measured again,** after the script had failed once with 1.4% before and 4.4% after. Two runs of today's code gave 2.2% and 3.9%, and 2.4% and 3.2%. Two of `dd575e06` gave 4.4% and 3.6%, and 1.8% and 3.3%.
+In all four, no draw saw fewer than 23 of the 24 seats live, and no question failed. Moves come in bursts, from 0 to 19 in ten seconds, so the script's verdict turns on its first 45 s. We see no regression.
