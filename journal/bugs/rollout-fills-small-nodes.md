@@ -22,3 +22,5 @@ Waiting for a lower load would let a busy fleet keep a bad release, and making t
 
 **Measured again,** after the script had failed once with 1.4% before and 4.4% after. Two runs of today's code gave 2.2% and 3.9%, and 2.4% and 3.2%. Two of `dd575e06` gave 4.4% and 3.6%, and 1.8% and 3.3%.
 In all four, no draw saw fewer than 23 of the 24 seats live, and no question failed. Moves come in bursts, from 0 to 19 in ten seconds, so the script's verdict turns on its first 45 s. We see no regression.
+A fifth run, of today's code, gave 0.8% and 7.8%, and 144 questions failed. It says nothing of rollouts: answers had gone from 2.6 s to 16 s, and two seats had left, before the order was given.
+It shared three cores with a test suite, as the other four did. We did not trace that slowdown.
