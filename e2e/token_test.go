@@ -11,7 +11,6 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/operator/signer"
-	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -103,7 +102,7 @@ func TestBadRequestsGetTypedErrorsAndHarmNoOther(t *testing.T) {
 	usedParcel := w.parcel(used)
 	ok(t, used.check(usedParcel.send(w.relay)))
 	stranger := must(must(signer.Derive(viewtest.Seed(), 1)).Mint(1))[0]
-	tokenless := v1phone.AskRequest(w.token())
+	tokenless := exchange.AskRequest(w.token())
 	tokenless.Header = nil
 
 	for _, c := range []struct {
@@ -121,7 +120,7 @@ func TestBadRequestsGetTypedErrorsAndHarmNoOther(t *testing.T) {
 		{"half an envelope", spoilt(func(s *sealed) { s.envelope = s.envelope[:len(s.envelope)/2] }), problem.Malformed},
 		{"an envelope of a later version", spoilt(func(s *sealed) { s.envelope[0] = byte(envelope.V2) + 1 }), problem.UpdateApp},
 		{"a seat that does not exist", spoilt(func(s *sealed) { s.envelope[1] = 0x7f }), problem.SeatUnavailable},
-		{"an envelope over the limit", send(w.wrap(append(v1phone.AskRequest(w.token()).AppendHead(nil, envelope.MaxRequestSize+1), slices.Concat(used.envelope, make([]byte, 100<<10))...))), problem.TooLarge},
+		{"an envelope over the limit", send(w.wrap(append(exchange.AskRequest(w.token()).AppendHead(nil, envelope.MaxRequestSize+1), slices.Concat(used.envelope, make([]byte, 100<<10))...))), problem.TooLarge},
 		{"a flipped bit outside", damaged(func(b []byte) []byte { b[60]++; return b }), problem.Malformed},
 		{"half a request", damaged(func(b []byte) []byte { return b[:len(b)/2] }), problem.Malformed},
 		{"an unknown gateway key", damaged(func(b []byte) []byte { b[0] += 100; return b }), problem.UnknownGatewayKey},

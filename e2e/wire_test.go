@@ -155,7 +155,7 @@ func (w *wire) seal(seat attest.Seat, tok token.Token) sealed {
 }
 
 func (w *wire) parcel(s sealed) parcel {
-	return w.wrap(v1phone.AskRequest(s.token).Append(nil, s.envelope))
+	return w.wrap(exchange.AskRequest(s.token).Append(nil, s.envelope))
 }
 
 // ask returns nil only if the node gave the right answer.

@@ -256,6 +256,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [lost-disk-in-log-outage-gets-no-keys](lost-disk-in-log-outage-gets-no-keys.md): A machine that lost its disk while the log was down got no keys
 - [lost-disk-outranks-cosigned-entries](lost-disk-outranks-cosigned-entries.md): A lost disk that turned up outranked cosigned entries
 - [lost-disks-take-names-of-releases](lost-disks-take-names-of-releases.md): A reclaim or a restore forgot the name of every release
+- [lost-packet-is-taken-for-silence](lost-packet-is-taken-for-silence.md): Over QUIC, the wait for a lost packet was taken for silence
 - [lost-replies-cost-quota](lost-replies-cost-quota.md): Lost replies cost quota
 - [lying-gateway-evicts-survivors](lying-gateway-evicts-survivors.md): With most seats dead, one gateway could evict the survivors
 - [machine-replaced-in-upgrade-accepted](machine-replaced-in-upgrade-accepted.md): A machine that was replaced during an upgrade was still accepted
@@ -314,6 +315,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [node-exit-drops-cancel](node-exit-drops-cancel.md): A Node.js script that left an answer and ended never freed the node
 - [node-ignores-extra-authorities](node-ignores-extra-authorities.md): The npm package ignored an added authority
 - [node-offline-on-slow-link](node-offline-on-slow-link.md): Under Node.js a slow link was `offline`
+- [noted-chats-join-on-one-seat](noted-chats-join-on-one-seat.md): Chats with a button and notes all go to one seat
 - [npm-photo-batch-fails](npm-photo-batch-fails.md): Under Node.js a batch of photos failed nearly whole
 - [nul-cuts-question](nul-cuts-question.md): A NUL cut a question short
 - [odd-media-files](odd-media-files.md): Some valid files were refused or spoilt

@@ -4,6 +4,7 @@ package exchange
 
 import (
 	"encoding/binary"
+	"net/http"
 
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -51,11 +52,7 @@ const HardwareReplySize = nodeid.MaxHardwareBundleSize + longestHead
 
 const longestHead = 76
 
-const (
-	statusOK           = 200
-	statusUnauthorized = 401
-	contentType        = "content-type"
-)
+const contentType = "content-type"
 
 func post(path string, header ...bhttp.Field) *bhttp.Request {
 	return &bhttp.Request{Method: "POST", Scheme: "https", Authority: Authority, Path: path, Header: header}
@@ -80,6 +77,11 @@ func ParseLogSize(content []byte) (uint64, error) {
 // RoomRequest returns the whole request for room. It is the same for every pool.
 func RoomRequest() []byte { return post(RoomPath).Append(nil, nil) }
 
+// AskRequest returns the head of a question. Its content is an envelope.
+func AskRequest(t token.Token) *bhttp.Request {
+	return post(AskPath, bhttp.Field{Name: "authorization", Value: t.Authorization()})
+}
+
 // MessageRequest returns the head of a version 2 message. It has a token if an
 // envelope follows its resume, and otherwise t is nil.
 func MessageRequest(t *token.Token) *bhttp.Request {
@@ -95,11 +97,11 @@ func PartRequest() *bhttp.Request { return post(PartPath) }
 // AppendAnswerHead appends the head of an answer. The node's envelope follows,
 // through bhttp.AppendContent.
 func AppendAnswerHead(dst []byte) []byte {
-	return (&bhttp.Response{Status: statusOK}).AppendHead(dst, bhttp.Indeterminate)
+	return (&bhttp.Response{Status: http.StatusOK}).AppendHead(dst, bhttp.Indeterminate)
 }
 
 // BundleReply returns the whole reply to a bundle request.
-func BundleReply(bundle []byte) []byte { return Reply(statusOK, BundleType, false, bundle) }
+func BundleReply(bundle []byte) []byte { return Reply(http.StatusOK, BundleType, false, bundle) }
 
 // Refusal returns the whole reply that carries err.
 func Refusal(err error, unspent bool) []byte {
@@ -117,7 +119,7 @@ func Reply(status int, mediaType string, unspent bool, content []byte) []byte {
 	if unspent {
 		head.Header = append(head.Header, bhttp.Field{Name: TokenField, Value: Unspent})
 	}
-	if status == statusUnauthorized {
+	if status == http.StatusUnauthorized {
 		head.Header = append(head.Header, bhttp.Field{Name: "www-authenticate", Value: token.Authenticate})
 	}
 	message := head.Append(make([]byte, 0, ReplySize), content)

@@ -54,7 +54,7 @@ func TestEverySizeComesBackWholeInBothVersions(t *testing.T) {
 func (w *bed) askInVersion1(r seal.Request, paid token.Token) ([]byte, error) {
 	now := time.Now()
 	sealer := must(v1phone.Seal(must(w.Verified(now).Admit(0, w.Node(0).Bundle(), now)), paid.Digest(), now))
-	c := w.post(v1phone.AskRequest(paid).Append(nil, must(sealer.Append(nil, r.Head.Append(nil, r.Body), true))), nil)
+	c := w.post(exchange.AskRequest(paid).Append(nil, must(sealer.Append(nil, r.Head.Append(nil, r.Body), true))), nil)
 	if err := c.refusal(); err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/testkit/v1phone"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -131,7 +130,7 @@ func FuzzGateway(fuzz *testing.F) {
 	forged := world.Mint()
 	forged.Nonce[0] ^= 1
 	fuzz.Add(exchange.BundleRequest(0), false)
-	fuzz.Add(v1phone.AskRequest(forged).Append(nil, append([]byte{1}, make([]byte, 40)...)), true)
+	fuzz.Add(exchange.AskRequest(forged).Append(nil, append([]byte{1}, make([]byte, 40)...)), true)
 	fuzz.Fuzz(func(t *testing.T, message []byte, plain bool) {
 		if p.t, p.mode = t, ohttp.Chunked; plain && len(message) < ohttp.MaxPlain {
 			p.mode = ohttp.Plain

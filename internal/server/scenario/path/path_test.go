@@ -130,7 +130,7 @@ func TestBadRequestsAreRefusedAlikeAndReachNoEngine(t *testing.T) {
 
 			// An envelope is bound to its token.
 			inner := must(v1phone.Seal(to, used.Digest(), time.Now()))
-			_, err = p.send(v1phone.AskRequest(world.Mint()).Append(nil, must(inner.Append(nil, nil, true))))
+			_, err = p.send(exchange.AskRequest(world.Mint()).Append(nil, must(inner.Append(nil, nil, true))))
 			check(err, problem.Malformed, false)
 			q := p.seal(to, world.Mint(), random(100_000))
 			q.sealed[90_000] ^= 1

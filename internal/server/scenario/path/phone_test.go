@@ -130,7 +130,7 @@ func (p *phone) seal(to *view.Recipient, tok token.Token, text []byte) *question
 	q := &question{outer: must(ohttp.NewRequestSealer(p.key, p.mode)), inner: must(v1phone.Seal(to, tok.Digest(), time.Now()))}
 	head := bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: "/v1/ask"}
 	sealed := must(q.inner.Append(nil, head.Append(nil, text), true))
-	q.sealed = must(q.outer.Append(nil, v1phone.AskRequest(tok).Append(nil, sealed), true))
+	q.sealed = must(q.outer.Append(nil, exchange.AskRequest(tok).Append(nil, sealed), true))
 	return q
 }
 
