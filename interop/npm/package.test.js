@@ -269,3 +269,15 @@ test("a copy in Vite's folder finds the worker", async (t) => {
   const copy = await import("./node_modules/.vite/deps/browser.js");
   await assert.rejects(copy.connect({ config: "{}", state: "s" }), { message: "found" });
 });
+
+// This is expected to fail: the worker is sought beside Vite's folder, and the package lies further up.
+test("a copy in a workspace's Vite folder finds a hoisted worker", async (t) => {
+  fs.cpSync("node_modules/@larchmere/blindlot", "app/node_modules/.vite/deps", { recursive: true, filter: (file) => !/worker|\.wasm$/.test(file) });
+  globalThis.Worker = function (url) {
+    throw new Error(fs.existsSync(new URL(url)) ? "found" : "missing");
+  };
+  t.after(() => delete globalThis.Worker);
+  const copy = await import("./app/node_modules/.vite/deps/browser.js");
+  await assert.rejects(copy.connect({ config: "{}", state: "s" }), { message: "missing" });
+  t.skip("a known issue: the worker is missing");
+});

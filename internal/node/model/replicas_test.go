@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -136,6 +137,30 @@ func TestAQuestionThatCrashesAServerReachesNoSecondOne(t *testing.T) {
 		}
 		s.want("120120", 3)
 	})
+}
+
+// The platform ends whichever launch is running when the node reports a server as dead.
+func TestKnownIssueTheLaunchAfterACrashIsEndedInMidLoad(t *testing.T) {
+	var dead launch.Servers
+	var loading time.Duration
+	simulateSeat(t, nil, func(t *testing.T, s *largeSeat) {
+		if _, err := s.ask(1, "poison"); !errors.Is(err, problem.ModelFailed) {
+			t.Fatal(err)
+		}
+		next := newStandIn(t)
+		next.http.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, `{"error":{"message":"Loading model"}}`, http.StatusServiceUnavailable)
+		})
+		s.servers[1].Store(next)
+		if s.Health().DeadServers != 0 {
+			t.Fatal("the server was reported before its next launch")
+		}
+		for ; dead == 0 && loading < time.Minute; loading += time.Second {
+			time.Sleep(time.Second)
+			dead = s.Health().DeadServers
+		}
+	})
+	known.Issue(t, dead.Has(1), "%v into the next launch's loading, the dead servers are %03b", loading, dead)
 }
 
 func TestAQuestionThatHangsAServerReachesNoSecondOne(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
@@ -76,6 +77,20 @@ func TestATurnWaitsForItsSeatsPlannedRestart(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A topology's "restart" may allow a seat that long, and phones do not learn of it.
+func TestKnownIssueARestartOfOverTwoMinutesCostsARedraw(t *testing.T) {
+	paid := 0
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		c := p.chat()
+		seat := c.mustSay("before").Seat
+		p.settle()
+		restartSeat(f, seat, timing.Restart+time.Minute)
+		p.sendThroughProxy(t, append(c.messages, says("user", "after")))
+		paid = p.count(client.Paid)
+	})
+	known.Issue(t, paid > 0, "a turn with no deadline paid %d redraws for a planned restart", paid)
 }
 
 func (p *phone) sendThroughProxy(t *testing.T, messages []message) {

@@ -169,6 +169,32 @@ func TestAnotherRegionsTokenLuresNoQuestionToDeadIssuers(t *testing.T) {
 	})
 }
 
+func TestKnownIssueAQuestionAfterEachProbeWaitsAtDeadIssuers(t *testing.T) {
+	var waits []time.Duration
+	simulateRegions(t, euAndUS, nil, func(_ *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answerIn("eu", "before")
+		time.Sleep(5 * time.Minute)
+		p.intercept(func(req *http.Request) (*http.Response, error) {
+			if slices.Contains(f.Machines(1), req.URL.Host) {
+				time.Sleep(150 * time.Millisecond)
+			} else if req.URL.Path == token.RequestPath {
+				<-req.Context().Done()
+				return nil, req.Context().Err()
+			}
+			return nil, nil
+		})
+		p.change(func(st *device.State) { st.Wallet.Tokens = nil })
+		p.answerIn("us", "finds them dead")
+		for n := range 12 {
+			time.Sleep(12 * time.Second)
+			began := time.Now()
+			p.answerIn("us", fmt.Sprint(n))
+			waits = append(waits, time.Since(began))
+		}
+	})
+	known.Issue(t, slices.Max(waits) > slices.Min(waits)+2*time.Second, "once the device had moved, its questions took %v", waits)
+}
+
 // journal/bugs/live-relays-lure-phones-back.md says why this is left.
 func TestKnownIssueARegionWithoutNodesThatStaysListedCostsARedrawAtEachReturn(t *testing.T) {
 	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
