@@ -21,7 +21,7 @@ The scripts of the two bugs run the first three rows whole.
 | A mirror's `Age`: a relay's header, a gateway's notice that it is behind, readiness, the turn to the deputies, and a deputy's standing down | The log is up, and has no more | Needs a confirmed checkpoint that is no smaller than its own. `mirror.TestASmallerCheckpointConfirmsNoView` | Unchanged: it may lag by 15 s, within the 30 s of a revocation |
 | `log archive` | A majority holds every acknowledged entry | Needs confirmed replicas | It asks none |
 | A gateway that meets an unknown token key | The key is retired, so `token-expired` | Needs a confirmed replica. Otherwise `unavailable` | `gateway.TestADeputysWordDoesNotShowThatAKeyIsRetired` |
-| An issuer that is asked for the next key first | That key is not yet in use | Needs a confirmed replica, or a deputy | **Unchanged, and not tested.** For up to 15 s it charges the account's reserve, as it would have just before the rotation. Refusing would stop such refills for a whole outage |
+| An issuer that is asked for the next key first | That key is not yet in use | Needs a confirmed replica, or a deputy | **Unchanged**, as `issuer.TestKnownIssueALaggingDeputyMakesTheNewKeyPassForAComingOne` shows. For up to 15 s it charges the account's reserve, as it would have just before the rotation. Refusing would stop such refills for a whole outage |
 | A platform that quotes an old checkpoint | Its own clock must be wrong | Needs a confirmed replica, or a deputy | Unchanged: the phone checks the quote's checkpoint |
 | A platform that waits for its seat's release; `AwaitFit`; the key ring | Nothing: each acts on what a manifest says, and not on what it lacks | Unchanged | |
 | `log restore`; a replica that gives up its disk | A replica runs with a leader | Unchanged, by the new header `Blindlot-Unconfirmed`. Without it a restore would have gone ahead beside a reclaiming log | They ask none |

@@ -17,17 +17,17 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
 | A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
 | The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted` | [The cost of a fix](bugs/restart-hides-two-old-disks.md) |
-| Two old disks void a shard of five | **None** | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
-| A witness outvotes kept entries | **None** | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
+| Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
+| A witness outvotes kept entries | `log.AHostileWitnessOutvotesEntriesUnderARetiredKey` | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
 | One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore` | [Attempt](bugs/shard-voided-once-more.md) |
 | An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay` | [Credit](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
 | A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
 | Three copies, and a cut upload | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter64KiBCostsItsToken` | [Attempts](lost-data-that-stays.md#tokens-and-quota) |
-| A lagging deputy charges the reserve | **None** | [Known by reading](fresh-checkpoints.md) |
+| A lagging deputy charges the reserve | `issuer.ALaggingDeputyMakesTheNewKeyPassForAComingOne` | [Choice](fresh-checkpoints.md) |
 | Releases' names | `controller.ARestoreForgetsTheNamesOfReleases` | [The rest of a fix](lost-data-that-stays.md#the-log) |
 | llama.cpp alters answers, and forbids values | `model.LlamaAltersAnswersWhoseCallsOnlyItCanRead` | [Attempts](bugs/server-read-calls-alter-answers.md) |
 | No further properties | `schema.AnObjectGetsNoFurtherPropertyUnlessItSaysSo` | [Attempt](bugs/open-object-never-ends.md) |
-| `--reasoning-format none` | **None** | [The rest of a fix](bugs/schema-stops-unparted-reasoning.md) |
+| `--reasoning-format none` | `model.ASchemaStopsUnpartedReasoningThatEndsInSeveralMarks` | [The rest of a fix](bugs/schema-stops-unparted-reasoning.md) |
 | An old `runTools` | "a failure in a later round of runTools throws" in `interop/npm/cuts.test.js` | [The rest of a fix](sdks-that-lose-errors.md) |
 | A further hop of HTTP/1.0 | `proxy.AFurtherHopOfHTTP10PassesACutAnswerForWhole` | [The proxy cannot see it](streams-over-http-1.0.md) |
 | An old leader forgets a restore | `plan.ALeaderOfTheLastReleaseForgetsARestore` | It ends with the upgrade |
@@ -59,7 +59,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | vLLM's last grammar | `model.VLLMKnowsAnotherChatsTools` | [The rest of a fix](bugs/vllm-keeps-the-last-schema.md) |
 | The relays' old backup | `provision.TheRelaysOldBackupLetsARemovedRelayReachTheOthers` | [The rest of a fix](bugs/old-backup-passes-in-silence.md) |
 | An empty key set | `account.AnEmptySetWithdrawsNoKey` | [Choice](bugs/stale-key-set-outlives-a-failed-write.md) |
-| Keys on a failing disk | **None** | The rest of [two](bugs/stale-key-set-outlives-a-failed-write.md) [fixes](bugs/hung-disk-keeps-gateway-from-keys.md) |
+| Keys on a failing disk | `account.ADiskThatNeitherWritesNorDeletesBringsBackAWithdrawnKey`, `keys.AnEndedKeyStaysOnAHungDisk` | The rest of [two](bugs/stale-key-set-outlives-a-failed-write.md) [fixes](bugs/hung-disk-keeps-gateway-from-keys.md) |
 | A button is refused | `scenario.AnUnnamedButtonThatIsStoppedNowAndThenIsRefused`, `scenario.AnUnnamedButtonThatKeepsFailingIsRefusedForADay` | [Four options](bugs/stops-use-up-redraws.md) |
 | A repeated second turn | `scenario.AnUnnamedChatThatRetriedItsOpeningPaysToRepeatItsSecondTurn` | [Unnamed chats](unnamed-chats.md) |
 | Two regions of three fail | `simulation.AChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer` | [The simulation](phone-simulation.md) |
@@ -67,10 +67,10 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Two regions' silent issuers | `simulation.AChatRunsOutOfTimeAtTwoRegionsSilentIssuers` | [Choice](bugs/rare-strandings.md) |
 | The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [The rest of a fix](bugs/instant-of-a-pools-death.md) |
 | Dead nodes while the log is down | `scenario.ARegionWithoutNodesThatStaysListedCostsARedrawAtEachReturn` | [The rest of a fix](bugs/live-relays-lure-phones-back.md) |
-| A wait at dead issuers | **None** | [The rest of a fix](bugs/spare-token-lures-into-dead-issuers.md) |
+| A wait at dead issuers | `scenario.AQuestionAfterEachProbeWaitsAtDeadIssuers` | [The rest of a fix](bugs/spare-token-lures-into-dead-issuers.md) |
 | A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open) |
 | A wrapped clone of the transport | `scenario.AWrappedCloneOfTheTransportMissesANewAuthority` | [No safe way found](bugs/own-transport-misses-new-authority.md) |
-| Vite 7 and a hoisted package | **None** | [The rest of a fix](bugs/vite-7-dev-loses-worker.md) |
+| Vite 7 and a hoisted package | "a copy in a workspace's Vite folder finds a hoisted worker" in `interop/npm/package.test.js` | [The rest of a fix](bugs/vite-7-dev-loses-worker.md) |
 | A nearly full relay | **None.** See below | [Not traced](relay-tail.md#one-core-in-a-surge) |
 | Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `admit.QuestionsFromTheOnsetOfASurgeAreRefusedLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt` | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
 | One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |
@@ -80,15 +80,15 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A chat keeps its slot | `model.AChatThatIsNotStreamedOutlastsItsPhone` | [Attempts](bugs/unstreamed-chat-keeps-slot.md) |
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](standby-connections.md) |
-| No rotation with half of the machines down | **None** | Not tried. A failed `key rotate` was seen once, and the rest is from reading |
-| Servers of `68e117b` refuse new folders | **None** | [Choice](bugs/new-folders-stop-old-servers.md) |
+| No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |
+| Servers of `68e117b` refuse new folders | `e2e.AGatewayOfTheThirdReleaseRefusesANewFolder` | [Choice](bugs/new-folders-stop-old-servers.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
 | The PROXY protocol | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady` | Not tried |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
 | A retired authority evicts a seat | **None.** It shows only by chance | [The rest of a fix](bugs/retired-authority-evicts-seats.md) |
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
-| A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`. None for a long `restart` | [Attempt](bugs/short-drain-costs-redraws.md) |
-| A launch ends in mid-load | **None** | [Choice](large-seats.md) |
+| A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`, `scenario.ARestartOfOverTwoMinutesCostsARedraw` | [Attempt](bugs/short-drain-costs-redraws.md) |
+| A launch ends in mid-load | `model.TheLaunchAfterACrashIsEndedInMidLoad` | [Choice](large-seats.md) |
 
 **A nearly full relay.** Only `experiments/relay/saturate.py` has shown it, on a quiet machine with many cores, in one run of three just under the capacity.
 We looked for it again in the model of `admit/crowd_test.go`, at 0.85 to 1.3 times the capacity, with and without a stall of 2 s. No 3 s had a goodput under 0.78, and nothing was refused up to 1.1 times.

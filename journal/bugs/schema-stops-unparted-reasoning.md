@@ -8,5 +8,6 @@
 
 **Fix.** Where a grammar spells out the answer, and one mark ends the reasoning, the node parts the two itself. Free answers keep their reasoning in the text, as the release has asked.
 A model whose reasoning ends in more than one mark, such as gpt-oss, still gets no room for it under that option.
+With gpt-oss's marks on the tiny model, a question in JSON mode even ends in `model-failed`, whether or not the model means to reason. gpt-oss itself was not tried.
 
 **Test.** `model.TestAModelWhoseReasoningStaysInTheTextReasonsUnderAGrammar`, on real llama.cpp.
