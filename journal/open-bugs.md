@@ -81,7 +81,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](standby-connections.md) |
 | No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |
-| Servers of `68e117b` refuse new folders | `e2e.AGatewayOfTheThirdReleaseRefusesANewFolder` | [Choice](bugs/new-folders-stop-old-servers.md) |
+| Servers of `68e117b` refuse new folders | **None.** It would build that release once more | [Choice](bugs/new-folders-stop-old-servers.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
 | The PROXY protocol | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady` | Not tried |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
