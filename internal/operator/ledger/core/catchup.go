@@ -192,6 +192,7 @@ func (r *Replica) merge(f Facts) {
 	r.Follow(f.Floors, f.Open)
 	if raise(r, &r.state.VoidBelow, f.VoidBelow) {
 		r.forgetOldPeers() // what they lost is void
+		r.forgetRefills()
 		if r.voting {
 			r.known = max(r.known, r.leastMark())
 			raise(r, &r.state.Marks[r.config.Index], r.leastMark()+1)
@@ -306,7 +307,11 @@ func (r *Replica) startVoting() {
 	raise(r, mark, r.known+1)
 	if r.state.Damaged {
 		r.sawDamage = 0
+		r.forgetRefills()
 		*mark += refillLeap
+	}
+	if saw := r.sawRefills(); saw.Mark != 0 {
+		saw.Run = r.Run()
 	}
 	r.state.Damaged, r.voting, r.ended = false, true, nil
 	r.forgetOldPeers()

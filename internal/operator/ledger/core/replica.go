@@ -49,6 +49,8 @@ type Replica struct {
 	// that the run was then recalled: that peer has refilled from an old disk, though it looks sound by now.
 	sawDamage    uint8
 	besideDamage bool
+	// inherited is what earlier runs stored in sawRefills.
+	inherited Source
 	// accusing has the sightings of the spender that showed this disk to be old. oldPeers has bit i set if they show the same of peer i.
 	accusing [MaxReplicas]Sighting
 	oldPeers uint8
@@ -82,7 +84,7 @@ func (r *Replica) Load(e Epoch, set *digestset.Set) { r.sets[e] = set }
 func (r *Replica) Start(s State) {
 	r.state = s
 	r.state.Facts = s.clone()
-	r.known = s.Marks[r.config.Index]
+	r.known, r.inherited = s.Marks[r.config.Index], *r.sawRefills()
 	r.unused = !s.Damaged && s.Marks[r.config.Index] == 0
 	// Another machine's disk may be a copy, and that machine may have gone on voting out of everybody's sight.
 	r.state.Damaged = s.Damaged || !r.unused && s.Machines[r.config.Index] != r.config.Machine

@@ -39,6 +39,9 @@ func (r *Replica) sourceIn(from int, reply *Reply) Source {
 // noteDamage takes in that a run of a peer has found its disk damaged. A disk is damaged before its run begins, and so before any copy of that run.
 func (r *Replica) noteDamage(peer int, run RunID) {
 	r.sawDamage |= 1 << peer
+	if saw := r.sawRefills(); !r.state.Damaged && (saw.Mark&(1<<peer) == 0 || saw.Run != r.Run()) {
+		saw.Run, saw.Mark, r.dirty = r.Run(), saw.Mark|1<<peer, true
+	}
 	if p := &r.peers[peer]; p.source.Run == run {
 		p.source = Source{}
 	}
@@ -62,6 +65,20 @@ func (r *Replica) noteRun(peer int, run RunID) {
 // lastTogether is the last run that voted after starting together with a peer, or zero after a voiding.
 // It is stored in the replica's own place among its sources.
 func (r *Replica) lastTogether() *RunNumber { return &r.state.Sources[r.config.Index].By }
+
+// sawRefills shares that place. Its Mark has the bits of sawDamage for all runs since this disk was last refilled or the shard voided.
+// If any is set, its Run is the latest run that set one or voted.
+func (r *Replica) sawRefills() *Source { return &r.state.Sources[r.config.Index] }
+
+func (r *Replica) forgetRefills() {
+	r.inherited, *r.sawRefills() = Source{}, Source{By: *r.lastTogether()}
+}
+
+// refilledAPeerSince reports whether a peer may have refilled from this disk in an earlier run, after the loss that the spender shows.
+// Only a spender of the last release needs this, since any other shows what that peer lost. What the disk lost of its last run came after the refill.
+func (r *Replica) refilledAPeerSince(seen Showing) bool {
+	return seen.Brief && seen.Mark > r.known && r.inherited.Mark != 0 && seen.Run != r.inherited.Run
+}
 
 // startedTogetherSince reports whether such a start followed the run that the spender saw. Only then can two old disks have copied each other.
 // A spender of the last release shows no number, so its run may have been before any.

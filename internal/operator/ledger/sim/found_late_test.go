@@ -244,8 +244,8 @@ func TestSchedulesWithTwoOldDisksThatRestartAloneAndASpenderOfTheLastRelease(t *
 		away := w.goBackUnseen(seed&1 != 0, w.machines[:2]...)
 		w.restartAll()
 		w.restartInTurn(w.machines...)
-		for i, m := range w.machines {
-			m.process.showAs(core.Showing{Sighting: core.Sighting{Run: away[i].Run, Mark: away[i].Mark}, Shape: w.shape, Brief: true})
+		for _, m := range w.machines {
+			m.process.showBriefly(away)
 		}
 		if w.settle(); w.failure != nil || w.voids == 0 {
 			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
@@ -338,7 +338,7 @@ func TestKnownIssueASpenderOfTheLastReleaseFindsADiskOldTooLate(t *testing.T) {
 	away := w.goBackUnseen(false, m)
 	w.restartAll()
 	w.emptyDisk(1)
-	m.process.showAs(core.Showing{Sighting: core.Sighting{Run: away[0].Run, Mark: away[0].Mark}, Shape: w.shape, Brief: true})
+	m.process.showBriefly(away)
 	w.settle()
 	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), falseAlarm), "%v", w.failure)
 }

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/testkit/known"
+)
+
+// showBriefly shows what a spender of dd575e06 does: no run's number, and no peer's mark.
+func (p *process) showBriefly(seen [core.MaxReplicas]core.Sighting) {
+	own := seen[p.index]
+	p.showAs(core.Showing{Sighting: core.Sighting{Run: own.Run, Mark: own.Mark}, Shape: p.w.shape, Brief: true})
+}
+
+// Two old disks copy each other. The spender reaches replica 0, which refills. Replica 1 restarts, and is reached while it votes or starts.
+func TestSchedulesWithASpenderOfTheLastReleaseThatReachesTwoOldDisksInTurn(t *testing.T) {
+	for seed := range uint64(16) {
+		w := inService(t, seed)
+		w.twoDamaged, w.doubtful = true, never
+		a, b := w.machines[0], w.machines[1]
+		away := w.goBackUnseen(seed&1 != 0, a, b)
+		w.restartAll()
+		a.process.showBriefly(away)
+		w.pass(4000, func() {})
+		w.restartInTurn([][]*machine{{b}, {b, b}, {a, b}, {b, a}}[seed>>1&3]...)
+		if seed&8 != 0 {
+			b.kill()
+			b.start()
+		}
+		b.process.showBriefly(away)
+		w.pass(5000, func() {}) // The others go on voting, so tokens are safe only once one of them has copied the voiding.
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
+
+// goBackAfterARefill has replica 1 lose its disk and refill it. Only later does replica 0 go back unseen, and start so many times.
+func goBackAfterARefill(t *testing.T, seed uint64, starts int, show func(*process, [core.MaxReplicas]core.Sighting)) error {
+	w := inService(t, seed)
+	m := w.machines[0]
+	w.emptyDisk(1)
+	w.cutUntil[1][2] = never // until replica 0 has seen the damage
+	w.pass(2000, func() {})
+	w.cutUntil[1][2] = 0
+	w.vote(w.machines...)
+	w.pass(1000, func() {})
+	if seed&1 != 0 {
+		w.restartInTurn(m)
+	}
+	away := w.goBackUnseen(false, m)
+	m.start()
+	for i := range starts {
+		if i > 0 {
+			m.kill()
+		}
+		w.vote(m)
+		w.pass(400, func() {})
+	}
+	show(m.process, away)
+	w.settle()
+	return w.failure
+}
+
+func TestSchedulesWithAnOldDiskAfterAPeersRefill(t *testing.T) {
+	for seed := range uint64(8) {
+		starts := int(seed >> 1 & 1)
+		if err := goBackAfterARefill(t, seed, starts, (*process).showBriefly); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if err := goBackAfterARefill(t, seed, 2*starts, (*process).show); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// journal/bugs/old-gateway-reaches-old-disks-in-turn.md says why this is left.
+func TestKnownIssueASpenderOfTheLastReleaseVoidsAfterAPeersRefill(t *testing.T) {
+	err := goBackAfterARefill(t, 0, 2, (*process).showBriefly)
+	known.Issue(t, err != nil && strings.Contains(err.Error(), falseAlarm), "%v", err)
+}
