@@ -13,10 +13,12 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 |---|---|---|
 | An old gateway spends again on a replaced quorum | `ledger.AGatewayOfTheLastReleaseSpendsAgainOnAReplacedQuorum` | [Attempt](lost-data-that-stays.md#the-ledger) |
 | A restart hides three old disks | `sim.ARestartHidesThreeOldDisks` | [Attempt](bugs/restart-hides-two-old-disks.md) |
+| Two old disks and an old spender | **None** | [The rest of a fix, known by reading](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Replaced old log machines fork the log | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
 | A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
 | The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted` | [The cost of a fix](bugs/restart-hides-two-old-disks.md) |
+| The same after a peer's refill | `sim.ASpenderOfTheLastReleaseVoidsAfterAPeersRefill` | [The cost of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
 | A witness outvotes kept entries | `log.AHostileWitnessOutvotesEntriesUnderARetiredKey` | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
 | One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore` | [Attempt](bugs/shard-voided-once-more.md) |
@@ -52,6 +54,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
 | Chats that are alike | `scenario.ChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats`, `scenario.AnUnnamedChatEndsTheRetryTieOfAnIdenticalOne`, `scenario.AWindowWithAChangingSystemMessageDrawsAgain` | [Proofs, and one attempt](unnamed-chats.md#the-smaller-cases) |
 | An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
+| A document that is all UTF-8 | **None** | Seen once by an independent test, by a model. No fix was tried |
 | GPUs' reference values | **None.** The product has no such values to compare | Not built |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |

@@ -333,6 +333,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [old-disk-stops-log-of-three](old-disk-stops-log-of-three.md): A disk of five stopped a log of three
 - [old-disk-stops-replica-of-five](old-disk-stops-replica-of-five.md): A disk of three could not return among five
 - [old-empty-replicas-after-restore](old-empty-replicas-after-restore.md): An empty replica of `04e153e` never learnt the era
+- [old-gateway-reaches-old-disks-in-turn](old-gateway-reaches-old-disks-in-turn.md): A gateway of the last release reached two old ledger disks in turn
 - [old-replacement-blocks-void](old-replacement-blocks-void.md): In an upgrade, a replica that `dd575e06` had replaced kept its shard from voiding
 - [old-secrets-undo-tls-rotation](old-secrets-undo-tls-rotation.md): Old secrets undid a TLS rotation
 - [old-topology-brings-back-witness](old-topology-brings-back-witness.md): An older topology brought removed witnesses back
