@@ -3,7 +3,7 @@
 The [README](../README.md#known-issues) lists the open bugs, and [a page](../docs/known-issues.md) the limits that no fix can remove. They were one list, in which a reader could not tell what is worth waiting for.
 
 A fault counts as a limit only if removing it would break a promise, or it lies in a program that we cannot change. A failed attempt, or a fix that we chose not to build, leaves it a bug.
-A fault that breaks a promise stays in the README even with a proof, as the unnamed chats do. A model did the sorting, from the journal's arguments, and no second reader has checked it.
+A fault that breaks a promise stays in the README even with a proof, as the unnamed chats do. A model did the sorting, from the journal's arguments, and a second one checked it.
 
 Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script is in `e2e/known/testdata`.
 
@@ -14,6 +14,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | An old gateway spends again on a replaced quorum | `ledger.AGatewayOfTheLastReleaseSpendsAgainOnAReplacedQuorum` | [Attempt](lost-data-that-stays.md#the-ledger) |
 | A restart hides three old disks | `sim.ARestartHidesThreeOldDisks` | [Attempt](bugs/restart-hides-two-old-disks.md) |
 | Two old disks and an old spender | **None** | [The rest of a fix, known by reading](bugs/old-gateway-reaches-old-disks-in-turn.md) |
+| Before a voiding has been copied | `sim.PeersAcceptATokenAgainUntilOneHasCopiedTheVoiding` | [The rest of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Replaced old log machines fork the log | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
 | A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
@@ -84,7 +85,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](standby-connections.md) |
 | No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |
-| Servers of `68e117b` refuse new folders | **None.** It would build that release once more | [Choice](bugs/new-folders-stop-old-servers.md) |
+| Servers of `68e117b` refuse new folders | `e2e.AGatewayOfTheThirdReleaseRefusesANewFolder` | [Choice](bugs/new-folders-stop-old-servers.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
 | The PROXY protocol | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady` | Not tried |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
@@ -92,6 +93,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
 | A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`, `scenario.ARestartOfOverTwoMinutesCostsARedraw` | [Attempt](bugs/short-drain-costs-redraws.md) |
 | A launch ends in mid-load | `model.TheLaunchAfterACrashIsEndedInMidLoad` | [Choice](large-seats.md) |
+| Unready gateways after two restarts, an upgraded monitor's alert, and an idle second pool | **None** | Listed as limits until a second reading found no reason why. No fix was tried |
 
 **A nearly full relay.** Only `experiments/relay/saturate.py` has shown it, on a quiet machine with many cores, in one run of three just under the capacity.
 We looked for it again in the model of `admit/crowd_test.go`, at 0.85 to 1.3 times the capacity, with and without a stall of 2 s. No 3 s had a goodput under 0.78, and nothing was refused up to 1.1 times.
@@ -122,7 +124,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A platform that is cut off | [It looks like a log that is down](bugs/cut-off-platform-starts-revoked-release.md) | `platform.ACutOffPlatformStartsAReleaseThatWasJustRevoked` |
 | `--fleet-down` | There is nothing to compare with | |
 | Earlier releases | Their programs are out of our hands. For heartbeats there is [a proof](bugs/heartbeats-show-the-release.md) | `issuer.APhoneThatNamesNoReserveGetsNoneAfterAFullDay`, `gateway.ARelayTellsAnOldNodeByItsHeartbeats` |
-| Users who count as one sender | They send the same bytes | `scenario.TheSeatConfirmsAGuessByAUserWithOnlyAnotherCacheKey` |
+| Users who count as one sender | [Each further cache key would buy a draw](who-gets-the-secret.md), and a forged subject looks like a true one | `scenario.TheSeatConfirmsAGuessByAUserWithOnlyAnotherCacheKey` |
 | A question that waited for tokens | [It cannot leave sooner](bugs/timing-ties-an-account.md) | `scenario.AQuestionThatWaitedForTokensFollowsThem` |
 
 The threat model states the other limits that have such a test, so the page no longer repeats them: a stolen log key, a burst at the floor, a seat moved to a later release, a copy of a device's storage, the proxy's port, and the answers that end with a node.

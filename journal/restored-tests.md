@@ -21,9 +21,10 @@ Played three at once, with 20 to 28% stolen, that trip took under 75 ms and all 
 **Still eased.** An independent reading, by a model, counts as eased that CI plays three drills at once on 16 cores in place of six on 20, gives `sick-machines.json` its own cores, and gives `overload.json` 20 cores where it missed its goodput on four. A second reading found more:
 
 - A rollout may restart a seat that is going off shift. The strict form is now expected to fail.
-- A crash ends questions that had begun or been overtaken. Their strict form is now expected to fail; that of the cases with heavy photos is not kept.
+- A crash ends questions that had begun or been overtaken. Their strict forms are now expected to fail.
 - The victim that is pushed back and forth had a new attacker. It now meets both, and pays the first one once, where it paid four times.
-- Not restored: `e2e/ask_test.go` lets one process send a token many times, `make fuzz` counts inputs in place of a minute, and CI has no stage `known`.
+- Not restored: `e2e/ask_test.go` lets one call send its token many times, as the protocol allows, and CI has no stage `known`.
+- A third reading found two excuses in simulations. The phone's excuses a call that drew a listed dead seat, however many redraws it had left. The log's lets [a disk of an outlived era](bugs/lost-disk-outranks-cosigned-entries.md) lack cosigned entries.
 
 ## After that reading
 

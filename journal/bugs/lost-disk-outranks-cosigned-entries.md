@@ -15,7 +15,7 @@ Its peers' floors need no rule of their own: they keep each peer's lowest report
 
 **Weighed and dropped.** Comparing sizes alone misses the disk with a tail. Comparing the checkpoints' times empties sound disks, since a checkpoint may be proposed and never committed.
 
-**Tests.** `log.TestALostDiskOutranksNoEntriesThatNoWitnessKeeps` and `TestALostDiskWithTheOnlyCopyBringsItsEntriesBack`. The simulation's commands now carry a cosigned tree, and it checks that the rule never fires while one disk is damaged at a time.
+**Tests.** `log.TestALostDiskOutranksNoEntriesThatNoWitnessKeeps` and `TestALostDiskWithTheOnlyCopyBringsItsEntriesBack`. The simulation's commands now carry a cosigned tree, and it checks that the rule never fires while one disk is damaged at a time. That check passes over an era that a restore has left behind, which may have lost most of its disks. The seed that needed this was not kept.
 It does not play the fault itself, since its oracle tells the branches apart by their terms.
 
 **Costs, and what is left.** 40 bytes in each hello, which earlier releases pass over. A replica of `dd575e06` neither sends nor heeds them. Changes of the controller's private state since the last cosigned entry are not covered.

@@ -280,7 +280,7 @@ func TestHeldSeatsThatNoGatewayReachesHoldUpNoRollout(t *testing.T) {
 		}
 		return w.now.Sub(began)
 	}
-	if usual, cut := took(manifest.NewRoster()), took(seatsFrom(20, 30)); cut > usual {
+	if usual, cut := took(manifest.NewRoster()), took(seatsFrom(20, 30)); cut > usual || usual >= time.Hour {
 		t.Errorf("the seats in service moved in %v, and in %v with every seat in reach", cut, usual)
 	}
 }

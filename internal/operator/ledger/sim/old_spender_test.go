@@ -14,27 +14,38 @@ func (p *process) showBriefly(seen [core.MaxReplicas]core.Sighting) {
 	p.showAs(core.Showing{Sighting: core.Sighting{Run: own.Run, Mark: own.Mark}, Shape: p.w.shape, Brief: true})
 }
 
-// Two old disks copy each other. The spender reaches replica 0, which refills. Replica 1 restarts, and is reached while it votes or starts.
+// reachOldDisksInTurn has two old disks copy each other. The spender reaches replica 0, which refills. Replica 1 restarts, and is reached while it votes or starts.
+func reachOldDisksInTurn(t *testing.T, seed uint64) *world {
+	w := inService(t, seed)
+	w.twoDamaged, w.doubtful = true, never
+	a, b := w.machines[0], w.machines[1]
+	away := w.goBackUnseen(seed&1 != 0, a, b)
+	w.restartAll()
+	a.process.showBriefly(away)
+	w.pass(4000, func() {})
+	w.restartInTurn([][]*machine{{b}, {b, b}, {a, b}, {b, a}}[seed>>1&3]...)
+	if seed&8 != 0 {
+		b.kill()
+		b.start()
+	}
+	b.process.showBriefly(away)
+	return w
+}
+
 func TestSchedulesWithASpenderOfTheLastReleaseThatReachesTwoOldDisksInTurn(t *testing.T) {
 	for seed := range uint64(16) {
-		w := inService(t, seed)
-		w.twoDamaged, w.doubtful = true, never
-		a, b := w.machines[0], w.machines[1]
-		away := w.goBackUnseen(seed&1 != 0, a, b)
-		w.restartAll()
-		a.process.showBriefly(away)
-		w.pass(4000, func() {})
-		w.restartInTurn([][]*machine{{b}, {b, b}, {a, b}, {b, a}}[seed>>1&3]...)
-		if seed&8 != 0 {
-			b.kill()
-			b.start()
-		}
-		b.process.showBriefly(away)
+		w := reachOldDisksInTurn(t, seed)
 		w.pass(5000, func() {}) // The others go on voting, so tokens are safe only once one of them has copied the voiding.
 		if w.settle(); w.failure != nil || w.voids == 0 {
 			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
 		}
 	}
+}
+
+func TestKnownIssuePeersAcceptATokenAgainUntilOneHasCopiedTheVoiding(t *testing.T) {
+	w := reachOldDisksInTurn(t, 0)
+	w.settle()
+	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), "accepted twice"), "%v", w.failure)
 }
 
 // goBackAfterARefill has replica 1 lose its disk and refill it. Only later does replica 0 go back unseen, and start so many times.
