@@ -40,6 +40,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
 | A slow downlink loses its answer | `held.AnAnswerIsForgottenWhileItsPhoneIsStillFetchingIt` | [The rest of a fix](bugs/lost-packet-is-taken-for-silence.md) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
+| Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
 | A server fails long prompts | `model.AServerThatNeverReadALongPromptKeepsItsSeat` | [Three options](bugs/long-prompts-keep-seat.md) |
 | A server fails every chat, and embeds | `model.AServerThatFailsEveryChatPassesForOneThatOnlyEmbeds` | The node ends once a chat is answered, and no more was tried |
 | zod's four strings | `schema.FourOfZodsStringsAreRefused` | Not tried |

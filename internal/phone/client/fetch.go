@@ -84,7 +84,7 @@ func (x *fetch) roundTrip(ctx context.Context, url string, header http.Header, b
 	if err != nil {
 		return nil, err
 	}
-	if x.Stock && x.Need == question.Part {
+	if x.Need == question.Part {
 		req.GetBody = func() (io.ReadCloser, error) {
 			return io.NopCloser(io.TeeReader(bytes.NewReader(body), &x.meter.out)), nil
 		}

@@ -8,7 +8,7 @@ import (
 // A meter is a request's call.Meter.
 type meter struct {
 	in  flow // the reply's bytes since its last chunk
-	out flow // those of a part for a stock relay that the transport has taken
+	out flow // those of a part that the transport has taken
 }
 
 // Read implements call.Meter.

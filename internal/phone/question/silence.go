@@ -229,10 +229,11 @@ func (rs *requests) excuseLateness(now time.Time) {
 	rs.awaited = time.Time{}
 }
 
-// doubtSilentRequests applies the rule for silence.
+// doubtSilentRequests applies the rule for silence. A relay that passes chunks on, and gives a part only a handshake, counts as a stock one.
 func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
 	m.requests.excuseLateness(now)
 	for _, r := range m.requests.open {
+		r.stock = r.stock || r.need == Part && r.signs == 1 && m.seat.held && r.relay == m.requests.relay && m.backOff.progress.After(r.heard) && !now.Before(m.due(r, f))
 		if r.doubted || now.Before(m.due(r, f)) {
 			continue
 		}

@@ -14,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -220,6 +221,72 @@ func TestASlowUploadToARelayThatBuffersItIsSentOnce(t *testing.T) {
 		if p.answer(photo); uploads.Load() != 1 {
 			t.Errorf("it made %d uploads", uploads.Load())
 		}
+	})
+}
+
+// uploadsAtUnknownStockRelay counts those of a photo of which each 100 KB takes pace to go up, and times its answer.
+// Only a request for a view beside its reply shows what a relay is, and a phone whose view is fresh makes none.
+// before sees each request first, with its number if it is an upload.
+func uploadsAtUnknownStockRelay(p *phone, f *fabrictest.Fabric, pace time.Duration, before func(req *http.Request, upload int32)) (int32, time.Duration) {
+	f.Stock = true
+	overLink(f, nil)
+	p.answer("first")
+	p.restart()
+	var uploads atomic.Int32
+	overLink(f, func(req *http.Request) (*http.Response, error) {
+		if req.ContentLength < 100_000 {
+			if before(req, 0); req.Header.Get("Expect") != "" {
+				fabrictest.Heartbeat(req) // nginx gives the ack itself
+			}
+			return nil, nil
+		}
+		fabrictest.Heartbeat(req) // the handshake
+		before(req, uploads.Add(1))
+		var body bytes.Buffer
+		for err := error(nil); err == nil; {
+			_, err = io.CopyN(&body, req.Body, 100_000)
+			if err := sleep.For(req.Context(), pace); err != nil {
+				return nil, err
+			}
+		}
+		req.Body = io.NopCloser(&body)
+		return nil, nil
+	})
+	began := time.Now()
+	p.answer(photo)
+	return uploads.Load(), time.Since(began)
+}
+
+func TestASlowUploadToARelayThatIsNotKnownToBeStockIsSentOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		if uploads, _ := uploadsAtUnknownStockRelay(p, f, 2*time.Second, func(*http.Request, int32) {}); uploads != 1 {
+			t.Errorf("it made %d uploads", uploads)
+		}
+	})
+}
+
+func TestAnUploadThatIsStuckAtARelayThatIsNotKnownToBeStockGoesAnotherWay(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		uploads, took := uploadsAtUnknownStockRelay(p, f, time.Millisecond, func(req *http.Request, upload int32) {
+			if upload == 1 {
+				<-req.Context().Done()
+			}
+		})
+		if uploads != 2 || took > 10*time.Second {
+			t.Errorf("it made %d uploads in %v", uploads, took)
+		}
+	})
+}
+
+// Until the node's first chunk has come, nothing tells such a relay from a paused one.
+func TestKnownIssueASlowUploadIsCopiedUntilItsNodeIsHeard(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		uploads, _ := uploadsAtUnknownStockRelay(p, f, 2*time.Second, func(req *http.Request, upload int32) {
+			if upload == 0 && isMessage(req) {
+				_ = sleep.For(req.Context(), time.Second)
+			}
+		})
+		known.Issue(t, uploads > 1, "it made %d uploads", uploads)
 	})
 }
 
