@@ -94,6 +94,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
 | A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`, `scenario.ARestartOfOverTwoMinutesCostsARedraw` | [Attempt](bugs/short-drain-costs-redraws.md) |
 | A launch ends in mid-load | `model.TheLaunchAfterACrashIsEndedInMidLoad` | [Choice](large-seats.md) |
+| A later turn gives up without moving | **None** | [Not traced](bugs/moved-call-gives-up.md) |
 | Unready gateways after two restarts, an upgraded monitor's alert, and an idle second pool | **None** | Listed as limits until a second reading found no reason why. No fix was tried |
 
 **A nearly full relay.** Only `experiments/relay/saturate.py` has shown it, on a quiet machine with many cores, in one run of three just under the capacity.

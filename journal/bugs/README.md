@@ -286,6 +286,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [morning-halt-is-called-a-downgrade](morning-halt-is-called-a-downgrade.md): The monitor called a halted trial a downgrade, in a change of shift
 - [morning-rollback-skips-day-seats](morning-rollback-skips-day-seats.md): A rollback in a change of shift left most seats on the bad release
 - [morning-rollout-is-called-a-dip](morning-rollout-is-called-a-dip.md): The monitor accused a rollout that ran into the morning
+- [moved-call-gives-up](moved-call-gives-up.md): A call paid to leave a dead region, and gave up 3 s later
 - [moved-seat-skips-chip-check](moved-seat-skips-chip-check.md): A seat that changed pools skipped the check of its chip
 - [moved-seats-never-approved](moved-seats-never-approved.md): A small pool could not take a seat from another
 - [mp3-cut-and-tags](mp3-cut-and-tags.md): An MP3 lost the end of its sound
@@ -563,6 +564,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [slow-publication](slow-publication.md): A publication took 6.4 s
 - [slow-reader-loses-answer](slow-reader-loses-answer.md): An app that read slowly lost its answer
 - [slow-uplink-costs-a-second-token](slow-uplink-costs-a-second-token.md): A long question on a slow uplink cost a second token
+- [slow-upload-copied-behind-nginx](slow-upload-copied-behind-nginx.md): Behind nginx, a slow upload was started again and again
 - [slow-upload-outlasts-its-node](slow-upload-outlasts-its-node.md): A slow upload outlasted its node's patience
 - [slow-uploads-shut-out-photos](slow-uploads-shut-out-photos.md): Uploads that trickled shut out everyone's photos
 - [slow-witness-disks-stop-log](slow-witness-disks-stop-log.md): Three slow disks kept every restarted witness out

@@ -30,8 +30,8 @@ func (m *Machine) Seated(s Seating) {
 		m.moves.count++
 		m.endAttempt()
 		m.drop(func(r *request) bool { return r.need != ViewOnly })
-		// What the last seat's requests met says little about the relays that carried them.
-		m.backOff.failures = 0
+		m.backOff.failures = 0      // What the last seat's requests met says little about the relays that carried them,
+		m.backOff.disprove(Offline) // or about the phone's own link.
 		for _, relay := range m.seat.refusers {
 			m.requests.prefer(relay)
 		}
