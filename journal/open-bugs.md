@@ -38,7 +38,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | **None.** It needs a real browser's limit on connections | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
-| A slow downlink loses its answer | `held.AnAnswerIsForgottenWhileItsPhoneIsStillFetchingIt` | [The rest of a fix](bugs/lost-packet-is-taken-for-silence.md) |
+| A slow downlink loses its answer | `held.AnAnswerIsForgottenWhileItsPhoneIsStillFetchingIt` | [Attempt](bugs/lost-packet-is-taken-for-silence.md) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
 | A server fails long prompts | `model.AServerThatNeverReadALongPromptKeepsItsSeat` | [Three options](bugs/long-prompts-keep-seat.md) |

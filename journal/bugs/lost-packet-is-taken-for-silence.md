@@ -13,16 +13,13 @@ A run whose answer happened to go over TCP fetched 351 KB.
    So up to six copies shared the link. The waste is those copies and their handshakes, and not QUIC's repeats, which was our first guess.
 3. The node forgets an answer a minute after it has written it, here at 70 s. A resume after that gets `not-held`, and a few of those end the call, even while an older copy is still arriving.
 
-**Fix.** For the first of these. The transport tells each request of its own stream's bytes as their packets arrive, in any order. quic-go shows those only to a connection's trace.
-Counting datagrams would have been shorter, but a live answer would then hide a dead one on the same connection.
+**A fix that we took back.** The transport told each request of its own stream's bytes as their packets arrived, in any order, by way of quic-go's trace.
+In nine runs of the script the link then carried 364, 372, 428, 467, 473, 477, 479, 559 and 711 KB. The last still lost its answer.
 
-**Test.** `transport.TestOverQUICARequestIsToldOfItsOwnBytesBeforeTheyAreRead`.
+An independent test, by a model, then throttled only UDP in mid-answer. Doubt is what moves an answer to TCP, and those bytes now prevented it: an answer of 20 s took over 100 s in five runs of six, and one was lost.
+The old fault is no worse than that, so we undid the change. A whole fix must count the bytes, and still try TCP when they come too slowly.
 
-**Measured.** In nine runs of the script, five of them with the trace, the link carried 364, 372, 428, 467, 473, 477, 479, 559 and 711 KB. **The last still lost its answer.**
-
-**Cost.** quic-go now makes a few small records for each packet at the phone. We did not measure that. To make room under the phone's limit of lines, four functions that only servers and tests use left its packages.
-
-**Still open.** The second and third steps. Two other things start them.
+**Still open.** All three steps. Two other things also start the second.
 The script's link hands over a relay's batch of seven datagrams at once, after a true gap of 1.1 s. And in the run that failed, a hedge had been sent before the first chunk, and took the answer over from a copy that was arriving.
 We tried no fix for those. More patience would delay every resume after a relay's death, and a longer hold at the node would keep users' answers for longer than is promised.
 `held.TestKnownIssueAnAnswerIsForgottenWhileItsPhoneIsStillFetchingIt` is expected to fail.

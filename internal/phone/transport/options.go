@@ -47,8 +47,8 @@ type Options struct {
 	// Dialed is called when a new TCP connection opens. A proxy or VPN close to the phone may have accepted it,
 	// so it shows that the network is up, and not how far away the server is. It must not block.
 	Dialed func()
-	// Arrived is told of the response's bytes as they reach the device. None can be read until its TLS record is whole,
-	// or over QUIC until every lost packet before it has come again. Each takes seconds on a slow link. It must not block.
+	// Arrived is told of the bytes that reach a TCP socket while the response is awaited or read. TLS lets none
+	// of a record be read until it is whole, which takes seconds on a slow link. It must not block.
 	Arrived func(bytes int)
 }
 

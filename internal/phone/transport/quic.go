@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
-	"github.com/quic-go/quic-go/qlogwriter"
 
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
@@ -23,7 +22,6 @@ var errIdle = errors.New("the connection was idle")
 // A quicConn is the part of a Conn that speaks QUIC. Each request has a stream of its own.
 type quicConn struct {
 	sessions sessions
-	arrivals arrivals
 	pushed   bool // the relay was invited to push its view
 	network  int  // Transport.network when it was opened
 	// life ends when the connection does, with the cause.
@@ -103,7 +101,6 @@ func (t *Transport) runQUIC(c *Conn, to target, ticket *Ticket, first *request) 
 		MaxIncomingUniStreams:   -1,
 		DisablePathMTUDiscovery: true,
 		InitialPacketSize:       uint16(size),
-		Tracer:                  func(context.Context, bool, quic.ConnectionID) qlogwriter.Trace { return &q.arrivals },
 	}
 	if q.pushed {
 		config.MaxIncomingUniStreams = 1
@@ -176,7 +173,6 @@ func (c *Conn) requestOnce(ctx context.Context, r *request) (*http.Response, err
 		return nil, unanswered{err}
 	}
 	c.join()
-	c.quic.arrivals.Store(s.StreamID(), r.options.Arrived)
 	return r.exchange(ctx, &stream{conn: c, in: s, out: s})
 }
 
@@ -235,9 +231,6 @@ func (s *stream) release(outcome outcome) {
 		fallthrough
 	default:
 		s.in.CancelRead(0)
-	}
-	if s.out != nil && !s.void.Load() {
-		s.conn.quic.arrivals.Delete(s.out.StreamID())
 	}
 	if outcome == closing {
 		s.conn.retire()
