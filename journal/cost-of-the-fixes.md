@@ -78,3 +78,13 @@ The trace also found [an older fault](bugs/repeated-message-waits-for-lost-repli
 
 By the medians an answer costs 3% more, which is within the runs' spread. The issuer costs 21% more, which is not.
 Only the run with almost no stolen time cut no answer, so three clean runs in a row are still not shown.
+
+## The zone cut again
+
+`zone-loss.json` at `one_machine` ran three times on `dd575e06` and on `f2153d41`, in turn. The host stole at most 1.3% of the time. All six runs passed, and only one question failed, on the old release.
+
+| | `dd575e06` | `f2153d41` |
+|---|---|---|
+| p99 wait in the cut's first 10 s, at most 1,000 ms | 484, 524, 460 | 396, 562, 521 |
+| Afterwards, at most 100 | 64, 63, 65 | 67, 58, 54 |
+| Microseconds of CPU for an answer | 4,612, 4,513, 4,423 | 4,631, 4,587, 4,488 |

@@ -10,4 +10,6 @@
 
 **Test.** The last script of `question/testdata/dead.txt`, which ended in `offline` before.
 
-**Not traced.** In the same runs, four later turns with no deadline gave up after 3 to 8 s of refusals without moving, though they had redraws.
+**Not traced.** In the same runs, four later turns with no deadline gave up after 3 to 8 s of refusals without moving, though they had redraws. So did four after the fix, all over 64 KiB.
+
+An independent test, by a model, then saw none of 152 moves fail. It also cut a phone off just as its call left a dead region: about half of such calls took over 15 s to give up, with the fix and without.
