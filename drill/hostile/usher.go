@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -77,10 +78,10 @@ func (a *Adversary) connect(ctx context.Context) {
 	}
 }
 
-// turnedAway reports a refusal for overload. In a deep one, that is a reset.
+// turnedAway reports whatever the phone would take for overload: such a reply, a refused QUIC handshake, or a reset.
 func turnedAway(resp *http.Response, err error) bool {
 	if err != nil {
-		return call.Broken(err, transport.Unsent(err), time.Now()).Fault.Reset
+		return call.Broken(err, transport.Unsent(err), time.Now()).Fault.Cause == question.Overloaded
 	}
 	_, refused := refusal.Wait(resp)
 	return refused

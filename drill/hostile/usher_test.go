@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -26,10 +27,10 @@ func (h handled) RoundTrip(req *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
-type resetting struct{}
+type failing struct{ err error }
 
-func (resetting) RoundTrip(*http.Request) (*http.Response, error) {
-	return nil, &net.OpError{Op: "dial", Err: syscall.ECONNRESET}
+func (f failing) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, &net.OpError{Op: "dial", Err: f.err}
 }
 
 func TestHalfOfTheTargetsGetPastAnOverloadedRelay(t *testing.T) {
@@ -52,13 +53,18 @@ func TestHalfOfTheTargetsGetPastAnOverloadedRelay(t *testing.T) {
 		return resp.StatusCode, body
 	}
 
-	for _, relay := range []http.RoundTripper{overloaded, resetting{}} {
+	for _, relay := range []http.RoundTripper{overloaded, failing{syscall.ECONNRESET}, failing{refusal.Handshake(refusal.MaxWait)}} {
 		_, data := send(relay, http.MethodGet, view.Memory{}.Path(fleet.Root))
 		if _, err := view.Verify(fleet.Root, view.Memory{}, data, time.Now()); err != nil {
 			t.Errorf("the view: %v", err)
 		}
 		if _, body := send(relay, http.MethodPost, exchange.OHTTPPath); string(body) != "sealed" {
 			t.Errorf("the gateway got %q", body)
+		}
+	}
+	for _, err := range []error{syscall.ECONNREFUSED, context.Canceled} {
+		if turnedAway(failing{err}.RoundTrip(nil)) {
+			t.Errorf("%v was taken for overload", err)
 		}
 	}
 	k.Event = workload.Event{AtS: 3600}
