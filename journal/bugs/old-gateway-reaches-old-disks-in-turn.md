@@ -20,4 +20,4 @@ The first draft of the test sent the tokens again at the moment that the spender
 The shard voids if that spender is the first to show the second disk to be old, by a mark from a run other than the last that the disk remembers. It may have restarted twice, or the snapshot may be from before a restart.
 A needless void costs less than a token accepted twice. `sim.TestKnownIssueASpenderOfTheLastReleaseVoidsAfterAPeersRefill` shows it.
 
-**What is left,** by reading. b must have heard from a while a was damaged, and must not restart between the spender's coming and the voiding. Both were so before.
+**What is left.** b must have heard from a while a was damaged. That was so before. b also had to keep running from the spender's coming until the voiding, [which is now fixed](restart-before-voiding-forgets-a-refill.md).

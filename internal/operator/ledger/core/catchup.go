@@ -242,7 +242,7 @@ func (r *Replica) quorumDamaged() bool {
 
 // damagedWith reports whether this disk is damaged, and makes a quorum with the peers that count.
 func (r *Replica) damagedWith(counts func(*peer) bool) bool {
-	return r.state.Damaged && (r.besideDamage || 1+r.count(counts) >= r.config.Shape.Quorum())
+	return r.state.Damaged && (r.besideDamage() || 1+r.count(counts) >= r.config.Shape.Quorum())
 }
 
 func (r *Replica) neverVoted() bool { return r.state.Marks == [MaxReplicas]Mark{} }

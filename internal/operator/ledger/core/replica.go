@@ -45,10 +45,8 @@ type Replica struct {
 	known, shown Mark
 	// together says that a peer was starting when this run was. recalled holds from Show until Rejoin.
 	together, recalled bool
-	// sawDamage has bit i set if peer i was damaged while this run's disk seemed sound. besideDamage says
-	// that the run was then recalled: that peer has refilled from an old disk, though it looks sound by now.
-	sawDamage    uint8
-	besideDamage bool
+	// sawDamage has bit i set if peer i was damaged while this run's disk seemed sound.
+	sawDamage uint8
 	// inherited is what earlier runs stored in sawRefills.
 	inherited Source
 	// accusing has the sightings of the spender that showed this disk to be old. oldPeers has bit i set if they show the same of peer i.

@@ -71,14 +71,16 @@ func (r *Replica) Show(seen Showing) (recalled bool) {
 	// The mark itself rises only when the replica votes, or a shard that has lost all its disks would not look new.
 	r.shown = max(r.shown, seen.Mark)
 	recalled = !r.state.Damaged && (r.voting || r.together && r.vouched)
-	r.besideDamage = r.besideDamage || !r.state.Damaged && r.refilledAPeerSince(seen)
+	if !r.state.Damaged && r.refilledAPeerSince(seen) || recalled && r.sawDamage != 0 {
+		r.sawRefills().Mark |= 1 << r.config.Index
+	}
 	r.state.Damaged, r.dirty = true, true
 	if recalled || r.startedTogetherSince(seen) {
 		r.accusing = seen.Shard
 		r.noteOldPeers()
 	}
 	if recalled {
-		r.voting, r.recalled, r.besideDamage = false, true, r.besideDamage || r.sawDamage != 0
+		r.voting, r.recalled = false, true
 		for i := range r.peers {
 			r.peers[i] = peer{challenge: r.peers[i].challenge}
 		}

@@ -70,6 +70,10 @@ func (r *Replica) lastTogether() *RunNumber { return &r.state.Sources[r.config.I
 // If any is set, its Run is the latest run that set one or voted.
 func (r *Replica) sawRefills() *Source { return &r.state.Sources[r.config.Index] }
 
+// besideDamage reports whether this disk was found old after a peer had refilled from it, so that the peer lacks the same, though it looks sound.
+// It is stored as the replica's own bit in sawRefills, since a disk that is damaged already learns nothing new from a spender after a restart.
+func (r *Replica) besideDamage() bool { return r.sawRefills().Mark&(1<<r.config.Index) != 0 }
+
 func (r *Replica) forgetRefills() {
 	r.inherited, *r.sawRefills() = Source{}, Source{By: *r.lastTogether()}
 }
@@ -122,5 +126,5 @@ func (r *Replica) noteOldPeers() {
 }
 
 func (r *Replica) forgetOldPeers() {
-	r.accusing, r.oldPeers, r.besideDamage = [MaxReplicas]Sighting{}, 0, false
+	r.accusing, r.oldPeers = [MaxReplicas]Sighting{}, 0
 }

@@ -48,6 +48,49 @@ func TestKnownIssuePeersAcceptATokenAgainUntilOneHasCopiedTheVoiding(t *testing.
 	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), "accepted twice"), "%v", w.failure)
 }
 
+// refillFromAnOldDisk has two old disks copy each other. The spender reaches replica 0, which refills from replica 1, and then replica 1.
+// If deaf, replica 1 hears nothing from replica 0 meanwhile.
+func refillFromAnOldDisk(t *testing.T, seed uint64, deaf bool) (w *world, away [core.MaxReplicas]core.Sighting) {
+	w = inService(t, seed)
+	w.twoDamaged, w.doubtful = true, never
+	away = w.goBackUnseen(false, w.machines[:2]...)
+	w.restartAll()
+	if deaf {
+		w.cutUntil[1][0] = never
+	}
+	w.pass(400, func() {})
+	w.machines[0].process.showBriefly(away)
+	w.pass(4000, func() {})
+	w.cutUntil[1][0] = 0
+	w.pass(400, func() {})
+	w.machines[1].process.showBriefly(away)
+	return w, away
+}
+
+// Replica 1 restarts at any moment between the spender's coming and the voiding. The spender then shows the same again.
+func TestSchedulesWithASecondOldDiskThatRestartsBeforeItVoids(t *testing.T) {
+	for seed, ticks := range []int{0, 1, 2, 5, 20, 50, 100, 200} {
+		w, away := refillFromAnOldDisk(t, uint64(seed), false)
+		b := w.machines[1]
+		w.pass(ticks, func() {})
+		b.kill()
+		b.start()
+		b.process.showBriefly(away)
+		w.pass(5000, func() {})
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Fatalf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}
+
+// journal/bugs/old-gateway-reaches-old-disks-in-turn.md says why this is left.
+func TestKnownIssueAnOldDiskThatMissedAPeersRefillVoidsNothing(t *testing.T) {
+	w, _ := refillFromAnOldDisk(t, 0, true)
+	w.pass(5000, func() {})
+	w.settle()
+	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), twice), "%d voids, %v", w.voids, w.failure)
+}
+
 // goBackAfterARefill has replica 1 lose its disk and refill it. Only later does replica 0 go back unseen, and start so many times.
 func goBackAfterARefill(t *testing.T, seed uint64, starts int, show func(*process, [core.MaxReplicas]core.Sighting)) error {
 	w := inService(t, seed)
