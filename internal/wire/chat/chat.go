@@ -172,8 +172,10 @@ func ScrubAsk(question []byte, allowRaw bool) ([]byte, error) {
 	}
 }
 
-// isDocument reports whether a text is a PDF or RTF file, which may be all ASCII. Text that only speaks of them is text.
+// isDocument reports whether a text is a PDF, RTF or SVG file, which may be all ASCII. Text that only speaks of them, or quotes an SVG, is text.
 func isDocument(text []byte) bool {
-	text = bytes.TrimLeft(text, byteOrderMark+" \t\r\n")
-	return bytes.HasPrefix(text, []byte("%PDF-")) && bytes.Contains(text, []byte("%%EOF")) || bytes.HasPrefix(text, []byte(`{\rtf1\`))
+	text = bytes.Trim(text, byteOrderMark+" \t\r\n")
+	starts := func(mark string) bool { return bytes.HasPrefix(text, []byte(mark)) }
+	svg := (starts("<?xml ") || starts("<svg")) && bytes.Contains(text, []byte("www.w3.org/2000/svg")) && bytes.Index(text, []byte("</svg>")) == len(text)-len("</svg>")
+	return svg || starts("%PDF-") && bytes.Contains(text, []byte("%%EOF")) || starts(`{\rtf1\`)
 }

@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 func scrub(body string) (string, error) {
@@ -234,11 +236,13 @@ func FuzzParse(f *testing.F) {
 func TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed(t *testing.T) {
 	const picture = "\xff\xda\x00\x02\x01\x02\x03\xff\xd9"
 	const tagged = "\xff\xd8\xff\xe1\x00\x0eExif\x00\x00SECRET" + picture
+	const svg = `<svg xmlns="http://www.w3.org/2000/svg"><metadata>SECRET</metadata><circle r="1"/></svg>`
 	for _, file := range []string{
 		"\x89SCAN\x00\x01author=SECRET", "\x1f\x8b\x08\x00", "BZh91AY&SY\xff", "\xfd7zXZ\x00", "\r\n" + tagged, "scan.txt\x00\x00ustar",
 		"%PDF-1.7\n%\xe2\xe3", "%PDF-1.4\n1 0 obj<</Author(a)>>\n%%EOF\n", "\r\n%PDF-1.4\n%%EOF\n", `{\rtf1\ansi{\info{\author a}}}`,
 		"PK\x03\x04\x14\x00", "II+\x00\x08\x00\x00\x00", "\x00\x00\x00\x0cJXL \r\n\x87\n", strings.Repeat("\x00", 128) + "DICM\x02\x00",
 		"RIFF\x00\x00\x00\x00WAVE", "ID3\x03\x00", "\xff\xfb\x90\x00",
+		svg, svg + "\r\n", "\ufeff<?xml version=\"1.0\"?>\n<!-- Created by SECRET -->\n" + svg + "\n",
 	} {
 		if sent, err := ScrubAsk([]byte(file), false); err == nil {
 			t.Errorf("%.20q was sent as %.20q", file, sent)
@@ -247,13 +251,32 @@ func TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed(t *testing.T) {
 			t.Errorf("%.20q was allowed, and gave %.20q, %v", file, sent, err)
 		}
 	}
-	for _, text := range []string{"", "%PDF-1.7 is at the top of my file. Why?", "RIFF is what?", "\ufeff38 °C\r\n"} {
+	for _, text := range []string{
+		"", "%PDF-1.7 is at the top of my file. Why?", "RIFF is what?", "\ufeff38 °C\r\n", " \n",
+		"What does this draw? " + svg, svg + "\nWhat does it draw?", svg + " or " + svg, "<task>Describe it</task>" + svg, "<svg> must end in </svg>",
+		`<?xml version="1.0"?><pulse>61</pulse>`,
+	} {
 		if sent, err := ScrubAsk([]byte(text), false); err != nil || string(sent) != text {
 			t.Errorf("%q gave %q, %v", text, sent, err)
 		}
 	}
 	if sent, err := ScrubAsk([]byte(tagged), true); err != nil || string(sent) != "\xff\xd8"+picture {
 		t.Errorf("with raw bytes allowed, a photo gave %q, %v", sent, err)
+	}
+}
+
+// journal/bugs/svg-passes-as-text.md says why this is left.
+func TestKnownIssueOtherDocumentsThatAreAllUTF8KeepTheirMetadata(t *testing.T) {
+	for kind, file := range map[string]string{
+		"HTML":       `<!DOCTYPE html><html><head><meta name="author" content="SECRET"></head><body>Pulse 61</body></html>`,
+		"EPS":        "%!PS-Adobe-3.0 EPSF-3.0\n%%For: SECRET\nshowpage\n%%EOF\n",
+		"RTF":        `{\rtf1{\info{\author SECRET}}Pulse 61}`,
+		"nested SVG": `<svg xmlns="http://www.w3.org/2000/svg"><metadata>SECRET</metadata><svg></svg></svg>`,
+	} {
+		t.Run(kind, func(t *testing.T) {
+			sent, err := ScrubAsk([]byte(file), false)
+			known.Issue(t, bytes.Contains(sent, []byte("SECRET")), "the phone sends %q, %v", sent, err)
+		})
 	}
 }
 
