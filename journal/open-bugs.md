@@ -13,7 +13,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 |---|---|---|
 | An old gateway spends again on a replaced quorum | `ledger.AGatewayOfTheLastReleaseSpendsAgainOnAReplacedQuorum` | [Attempt](lost-data-that-stays.md#the-ledger) |
 | A restart hides three old disks | `sim.ARestartHidesThreeOldDisks` | [Attempt](bugs/restart-hides-two-old-disks.md) |
-| Two old disks and an old spender | **None** | [The rest of a fix, known by reading](bugs/old-gateway-reaches-old-disks-in-turn.md) |
+| Two old disks and an old spender | `sim.AnOldDiskThatMissedAPeersRefillVoidsNothing` | [The rest of a fix](bugs/restart-before-voiding-forgets-a-refill.md) |
 | Before a voiding has been copied | `sim.PeersAcceptATokenAgainUntilOneHasCopiedTheVoiding` | [The rest of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Replaced old log machines fork the log | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
@@ -36,7 +36,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | An old leader forgets a restore | `plan.ALeaderOfTheLastReleaseForgetsARestore` | It ends with the upgrade |
 | A token past a call's mark | `model.AModelsOwnTokenPastAMarkCrashesLlama`, script `token-past-trigger` | [The rest of a fix](bugs/token-past-trigger-crashes-server.md) |
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
-| A browser loses two relays | **None.** It needs a real browser's limit on connections | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
+| A browser loses two relays | Script `browser-loses-two-relays` | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
 | A slow downlink loses its answer | `held.AnAnswerIsForgottenWhileItsPhoneIsStillFetchingIt` | [Attempt](bugs/lost-packet-is-taken-for-silence.md) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
@@ -56,8 +56,8 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
 | Chats that are alike | `scenario.ChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats`, `scenario.AnUnnamedChatEndsTheRetryTieOfAnIdenticalOne`, `scenario.AWindowWithAChangingSystemMessageDrawsAgain` | [Proofs, and one attempt](unnamed-chats.md#the-smaller-cases) |
 | An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
-| A document that is all UTF-8 | **None** | Seen once by an independent test, by a model. No fix was tried |
-| GPUs' reference values | **None.** The product has no such values to compare | Not built |
+| A document that is all UTF-8 | `chat.OtherDocumentsThatAreAllUTF8KeepTheirMetadata` | [The rest of a fix](bugs/svg-passes-as-text.md) |
+| GPUs' reference values | `platform.AGPUPassesWithAnyMeasurement`. None for NVSwitches | Not built |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |
 | An upload to a dead seat | **None.** It is a bias of 55 in 100 on real sockets, and no test is timed | [The rest of a fix](gateway-loops.md) |
@@ -90,12 +90,14 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
 | The PROXY protocol | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady` | Not tried |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
-| A retired authority evicts a seat | **None.** It shows only by chance | [The rest of a fix](bugs/retired-authority-evicts-seats.md) |
+| A retired authority evicts a seat | `gateway.ASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain`, which closes the links itself, and shows the verdict and not the eviction | [The rest of a fix](bugs/retired-authority-evicts-seats.md) |
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
 | A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`, `scenario.ARestartOfOverTwoMinutesCostsARedraw` | [Attempt](bugs/short-drain-costs-redraws.md) |
 | A launch ends in mid-load | `model.TheLaunchAfterACrashIsEndedInMidLoad` | [Choice](large-seats.md) |
 | A later turn gives up without moving | **None** | [Not traced](bugs/moved-call-gives-up.md) |
-| Unready gateways after two restarts, an upgraded monitor's alert, and an idle second pool | **None** | Listed as limits until a second reading found no reason why. No fix was tried |
+| Unready gateways after two restarts | `gateway.AStaleLogLeavesAGatewayUnreadyThoughItAnswers`, with a stand-in for the log. None for issuers, which have the same check | Listed as a limit until a second reading found no reason why. No fix was tried |
+| An upgraded monitor's alert | `monitor.AnUpgradedMonitorMissesTheChipsThatItSkipped` | [Three designs, none built](bugs/upgraded-monitor-misses-chips.md) |
+| An idle second pool | `scenario.ASecondPoolOfTheSameModelStaysIdle` | Listed as a limit until a second reading found no reason why. No fix was tried |
 
 **A nearly full relay.** Only `experiments/relay/saturate.py` has shown it, on a quiet machine with many cores, in one run of three just under the capacity.
 We looked for it again in the model of `admit/crowd_test.go`, at 0.85 to 1.3 times the capacity, with and without a stall of 2 s. No 3 s had a goodput under 0.78, and nothing was refused up to 1.1 times.

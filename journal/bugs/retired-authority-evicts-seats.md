@@ -12,3 +12,4 @@ Each then waited about 250 ms before it dialled again, and two of three reports 
 **Tests.** `mtls.TestConnectionsThatBeganTogetherAreNotCutOffTogether` and `gateway.TestAGatewayDialsAtOnceWhenALinkThatHasLastedEnds`. Two runs on real processes then evicted 1 seat and none.
 
 **What is left.** Two gateways can still lack a seat at once, by chance. We did not confirm that this caused the one eviction. To end it, a gateway would have to make its new link before the old one is closed.
+`gateway.TestKnownIssueASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain` closes two gateways' links 5 ms before they look at their seats, and the controller's table then judges the seat down. With one link closed it does not.

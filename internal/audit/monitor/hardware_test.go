@@ -1,10 +1,16 @@
 package monitor_test
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
@@ -59,4 +65,34 @@ func TestAStateWithChipsIsStillRead(t *testing.T) {
 	if slices.Sort(got); !slices.Equal(got, []string{"one chip holds more than one of the seats 0,9", "the log names no chip for seats 8"}) {
 		t.Errorf("the alerts are %q", got)
 	}
+}
+
+// forgetChips takes the chips out of the stored state. A monitor of 68e117b stores none, since it passes over enrolments as entries that it cannot read.
+func (w *world) forgetChips() {
+	path := filepath.Join(w.dir, "monitor.json")
+	var file struct {
+		State map[string]json.RawMessage `json:"state"`
+	}
+	var audit map[string]json.RawMessage
+	data, err := os.ReadFile(path)
+	if err != nil || json.Unmarshal(data, &file) != nil || json.Unmarshal(file.State["audit"], &audit) != nil {
+		w.t.Fatalf("the state is %q, %v", data, err)
+	}
+	delete(audit, "chips")
+	file.State["audit"], _ = json.Marshal(audit)
+	state, _ := json.Marshal(file.State)
+	if err := os.WriteFile(path, fmt.Appendf(nil, `{"sha256":"%x","state":%s}`, sha256.Sum256(state), state), 0o600); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// journal/bugs/upgraded-monitor-misses-chips.md says why this is left.
+func TestKnownIssueAnUpgradedMonitorMissesTheChipsThatItSkipped(t *testing.T) {
+	w := newWorld(t, 2)
+	w.DemandHardware(evidence.TDX)
+	w.Log.Append(&logentry.Enrolment{Certificates: []attest.Certificate{w.Certificate(0), w.Certificate(1)}}, w.Log.Manifest())
+	w.wantAlerts(w.once())
+	w.forgetChips()
+	alerts := w.once().Alerts
+	known.Issue(t, len(alerts) == 1 && strings.Contains(alerts[0].Text, "the log names no chip"), "every seat is enrolled, and the alerts are %v", alerts)
 }

@@ -1,7 +1,9 @@
 package platform
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,9 +14,11 @@ import (
 	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/operator/platform/chip"
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/gpu"
 )
 
 func TestAPlatformQuotesOnlyWhatPhonesAccept(t *testing.T) {
@@ -75,4 +79,22 @@ func TestEachGPUMustAnswerANewNonce(t *testing.T) {
 	if _, err := challengeGPUs(t.Context(), honest, evidence.RealVendors(), now); !errors.Is(err, evidence.NotGenuine) {
 		t.Errorf("a simulated GPU beside a real chip: %v", err)
 	}
+}
+
+// A genuine GPU signs whatever it has loaded. Only NVIDIA's reference values would show that this is not a released driver.
+func TestKnownIssueAGPUPassesWithAnyMeasurement(t *testing.T) {
+	now, vendor := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), simvendor.Public()
+	altered := func(_ context.Context, nonce [32]byte) ([]byte, error) {
+		e := vendor.GPU(1, 0, nonce, func(report []byte) {
+			const afterNonce = 4 + len(nonce)
+			_, measurement, found := bytes.Cut(report[afterNonce:], []byte{1, 1, 51, 0, 1, 48, 0}) // the head of its block
+			if !found {
+				t.Fatal("the report has no measurement")
+			}
+			copy(measurement[:48], "not what NVIDIA has released")
+		})
+		return json.Marshal(gpu.Collection{Devices: []gpu.Evidence{e}})
+	}
+	_, err := challengeGPUs(t.Context(), altered, vendor.Keys(), now)
+	known.Issue(t, err == nil, "the platform's verdict on a GPU with an altered measurement is %v", err)
 }

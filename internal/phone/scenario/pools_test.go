@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -195,6 +196,22 @@ func TestChatsCarryOnInASecondPoolOfTheSameModel(t *testing.T) {
 			}
 		}
 		p.wantRedraws(1)
+	})
+}
+
+// If phones drew from both pools, all 40 questions would go to the first once in 2⁴⁰ runs.
+func TestKnownIssueASecondPoolOfTheSameModelStaysIdle(t *testing.T) {
+	simulatePools(t, []poolOf{{"east", "chat", 10}, {"west", "chat", 10}}, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		answered := map[string]int{}
+		for n := range 40 {
+			p.fillWallet()
+			a, err := p.askModel("chat", fmt.Sprint(n))
+			if err != nil {
+				t.Fatalf("question %d: %v", n, err)
+			}
+			answered[a.Pool]++
+		}
+		known.Issue(t, answered["west"] == 0, "two sound pools of one size answered %v", answered)
 	})
 }
 

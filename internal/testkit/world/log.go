@@ -69,12 +69,15 @@ func (w *World) spreadLog(servers []*Server) {
 // SpreadLog returns once every relay and gateway has the whole log. It is not for a World on demand, which has Wake.
 func (w *World) SpreadLog() { w.spreadLog(slices.Concat(w.Relays, w.Gateways)) }
 
+// SetLogStale has the log say that its checkpoint may not be the latest, as replicas do until the witnesses have confirmed it.
+func (w *World) SetLogStale(stale bool) { w.change(func() { w.logStale = stale }) }
+
 func (w *World) startLog() {
 	mux := http.NewServeMux()
 	mux.Handle("/log/", w.Log.Handler(time.Now))
 	mux.HandleFunc("GET /log/checkpoint", w.serveCheckpoint)
 	mux.HandleFunc(api.Prefix+"directory", w.serveDirectory)
-	mux.HandleFunc(api.Prefix+"report", func(out http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(out).Encode(api.Doubts{}) })
+	mux.HandleFunc(api.Prefix+"report", w.serveReport)
 	w.serveHTTP(w.Net.Start(LogName), w.addr(LogName), standInTLS(w.Identity(mtls.Log, LogName)), mux)
 }
 
@@ -94,14 +97,33 @@ func (w *World) serveCheckpoint(out http.ResponseWriter, r *http.Request) {
 	w.changed.Broadcast()
 	w.waitFor(pollTime, func() bool { return s.idle || r.Context().Err() != nil || w.cosigned().etag != held })
 	s.polling = ""
-	idle, latest := s.idle && held != "", w.cosigned()
+	idle, latest, stale := s.idle && held != "", w.cosigned(), w.logStale
 	w.mu.Unlock()
 	if idle {
 		out.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
+	if stale {
+		out.Header().Set("Blindlot-Stale", "1")
+	}
 	out.Header().Set("ETag", latest.etag)
 	_, _ = out.Write(latest.note)
+}
+
+// OnReport has hear called with each report that a gateway sends the controller from now on, one at a time. It must not call the World.
+func (w *World) OnReport(hear func(gateway *Server, r api.Report)) {
+	w.change(func() { w.hearReport = hear })
+}
+
+func (w *World) serveReport(out http.ResponseWriter, r *http.Request) {
+	var report api.Report
+	s, err := w.serverAt(r.RemoteAddr), json.NewDecoder(r.Body).Decode(&report)
+	w.mu.Lock()
+	if w.hearReport != nil && err == nil {
+		w.hearReport(s, report)
+	}
+	w.mu.Unlock()
+	_ = json.NewEncoder(out).Encode(api.Doubts{})
 }
 
 // serveDirectory lists a large fleet only once for each run of a gateway, which keeps what it has learned.

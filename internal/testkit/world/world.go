@@ -21,6 +21,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/simnet"
@@ -101,6 +102,9 @@ type World struct {
 	moved   map[attest.Seat]string // the machines of seats that have left their first
 	servers map[netip.Addr]*Server // the relays and gateways
 	log     logState
+	// logStale is set by SetLogStale, and hearReport by OnReport.
+	logStale   bool
+	hearReport func(*Server, api.Report)
 }
 
 // Simulate plays a story on a new World and a simulated clock, in parallel with other tests.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/hop"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/timing"
@@ -66,5 +67,25 @@ func TestAGatewayDialsAtOnceWhenALinkThatHasLastedEnds(t *testing.T) {
 				t.Errorf("%v seats were connected after the cut, and %v soon after", cut, soon)
 			}
 		}
+	})
+}
+
+// Two log replicas that restart together stay stale while there is no quorum of witnesses.
+func TestKnownIssueAStaleLogLeavesAGatewayUnreadyThoughItAnswers(t *testing.T) {
+	simulateUntapped(t, func(w *bed) {
+		w.engine = echo
+		readyAfter := func(d time.Duration) bool {
+			time.Sleep(d)
+			if c := w.phone("hello").ask(); c.refusal() != nil || !c.over() {
+				w.t.Fatalf("the question failed: %v", c.refusal())
+			}
+			return w.gateway.Ready()
+		}
+		w.SetLogStale(true)
+		early, late := readyAfter(50*time.Second), readyAfter(15*time.Second)
+		if w.SetLogStale(false); !early || !readyAfter(10*time.Second) {
+			w.t.Fatal("the gateway is unready within the first minute, or once the log is confirmed")
+		}
+		known.Issue(w.t, !late, "after 65 s the gateway answers, and its readiness is %v", late)
 	})
 }
