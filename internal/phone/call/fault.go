@@ -74,7 +74,9 @@ func linkFault(err error, unsent bool, now time.Time) question.Fault {
 	case isErrno:
 		words += ": " + errno.Error()
 	}
-	return fault(question.Offline, Offline, veiled{words, err})
+	f := fault(question.Offline, Offline, veiled{words, err})
+	f.NoRoute = errno == syscall.ENETUNREACH
+	return f
 }
 
 // overloadFault is a server's word that it has no room, and that the device should stay away for so long.
@@ -154,8 +156,10 @@ func TokenFault(err error) question.Fault {
 	case isPublic && public.Code != Offline:
 		return question.Fault{Cause: question.Path, Err: public, Lasting: public.Code.Refusal()}
 	default:
-		// A relay has answered, so the phone is not offline.
-		return PathFault(veiled{"no issuer gave tokens", causeOf(err)})
+		// A relay has answered, so the phone is not known to be offline.
+		f := PathFault(veiled{"no issuer gave tokens", causeOf(err)})
+		f.Unreached = isPublic
+		return f
 	}
 }
 

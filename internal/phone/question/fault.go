@@ -64,6 +64,8 @@ func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
 		m.giveUp()
 		return
 	}
+	// Only the relays can show whether it is the issuers or the phone that is cut off.
+	m.wantView = m.wantView || fault.Unreached
 	// Several issuers have failed already, so this is no first failure.
 	m.backOff.failures = max(m.backOff.failures, quickTries)
 	m.backOff.overloads++
@@ -134,7 +136,7 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	m.requests.shun(r.relay)
 	m.poll.miss(r, true)
-	if !r.doubted {
+	if !r.doubted || r.excused {
 		m.seat.misses++
 	}
 	if fault.Cause == OldView {

@@ -39,7 +39,8 @@ type request struct {
 	acknowledged bool      // its server has given a sign
 	signs        int
 	doubted      bool
-	arrived      int // bytes since its last chunk, or its start
+	excused      bool // its last silence was put down to its part, and counted as no miss
+	arrived      int  // bytes since its last chunk, or its start
 	badView      bool
 	// moved is when the transport last took some of a part's bytes, and missed when the node last said that none is arriving.
 	moved, missed time.Time

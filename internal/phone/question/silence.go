@@ -243,7 +243,7 @@ func (m *Machine) doubtSilentRequests(now time.Time, f Facts) {
 			m.requests.withholders = including(m.requests.withholders, r.relay)
 		}
 		m.requests.transports.fail(r)
-		if r.need == Message && m.behindPart() {
+		if r.excused = r.need == Message && m.behindPart(); r.excused {
 			continue
 		}
 		m.requests.silences++
