@@ -44,7 +44,7 @@ type tester struct {
 	// wanted holds a request for a test, with the shape of the question that failed.
 	wanted chan shape
 	// failing is set from a failed test of watch until a passed one.
-	failing atomic.Bool
+	failing instant
 	// unproven is when watch began the first test since the last that passed, and wrong when the first of those got a wrong answer.
 	unproven, wrong instant
 	failures        atomic.Uint64
@@ -161,12 +161,13 @@ func (t *tester) stuckFor(d time.Duration) bool {
 func (t *tester) starved() bool { return t.stuckFor(t.config.FirstTokenTime() / 2) }
 
 // holdsBack reports whether users' questions must stay away from the server.
-func (t *tester) holdsBack() bool { return t.failing.Load() || t.stuckFor(t.config.FirstTokenTime()) }
+func (t *tester) holdsBack() bool { return t.failing.isSet() || t.stuckFor(t.config.FirstTokenTime()) }
 
 // doubtsSeat reports whether phones should stop drawing the seat until a test passes. That need not wait for the open answers, which on a
-// server that crawls or hangs last for minutes.
+// server that crawls or hangs last for minutes. A sound server may pause for the first token's time, and fail a test by that.
 func (t *tester) doubtsSeat() bool {
-	return t.stuckFor(t.config.FirstTokenTime()+doubtAfter) || t.wrong.olderThan(doubtAfter)
+	pause := t.config.FirstTokenTime()
+	return t.stuckFor(pause+doubtAfter) || t.failing.olderThan(doubtAfter) && t.stuckFor(pause) || t.wrong.olderThan(doubtAfter)
 }
 
 // request asks watch for a test, unless one is already asked for.
@@ -182,7 +183,7 @@ func (t *tester) request(in shape) {
 func (t *tester) watch(ctx context.Context) error {
 	in, steps, steppedAt := shape{}, t.users.steps.Load(), time.Now()
 	for strikes := 0; ; {
-		held := t.failing.Load()
+		held := t.failing.isSet()
 		var err error
 		if held {
 			err = sleep.For(ctx, testPause)
@@ -199,7 +200,11 @@ func (t *tester) watch(ctx context.Context) error {
 		// An answer stands still for so long only if its phone does not read it.
 		alone := t.users.open.Load() == 0 || time.Since(steppedAt) >= t.server.stall
 		err = t.testFully(ctx, in)
-		t.failing.Store(err != nil && ctx.Err() == nil)
+		if err == nil || ctx.Err() != nil {
+			t.failing.clear()
+		} else if !held {
+			t.failing.mark()
+		}
 		switch {
 		case err == nil:
 			strikes = 0

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -155,6 +156,51 @@ func TestASickNodeLeavesTheDrawWithinAMinute(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each question that a seat turns away while it is in the draw costs its phone one of four redraws.
+func TestANodeThatTurnsQuestionsAwayLeavesTheDrawInTenSeconds(t *testing.T) {
+	for _, tokenTime := range []time.Duration{3 * time.Second, time.Hour} {
+		for soundFor := 30 * time.Second; soundFor < 35*time.Second; soundFor += time.Second {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDecoder(t, 250*time.Millisecond)
+				d.serve(t, launch.Test{}, 7*time.Second)
+				time.Sleep(soundFor)
+				d.tokenTime.Store(int64(tokenTime))
+				for sick := time.Now(); !d.tester.holdsBack(); time.Sleep(100 * time.Millisecond) {
+					if time.Since(sick) > time.Minute {
+						t.Fatal("it never held questions back")
+					}
+				}
+				if !d.leavesWithin(10 * time.Second) {
+					t.Errorf("at %v a token after %v, it stayed", tokenTime, soundFor)
+				}
+			})
+		}
+	}
+}
+
+// Photos can stop the whole server: one in the middle of a test, which then fails, and another for nearly all of first_token.
+func TestAPauseWithinFirstTokenTakesNoSeatOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDecoder(t, 20*time.Millisecond)
+		answer, pauses := d.answer, make(chan time.Duration, 2)
+		d.answer = func(w http.ResponseWriter, r *http.Request, body string) {
+			select {
+			case pause := <-pauses:
+				send(w, word("word "))
+				time.Sleep(pause)
+			default:
+			}
+			answer(w, r, body)
+		}
+		d.serve(t, launch.Test{FirstToken: config.Duration(time.Minute)}, time.Hour)
+		pauses <- 7 * time.Second
+		pauses <- 45 * time.Second
+		if d.leavesWithin(3*time.Minute) || d.Health().FailedTests != 2 {
+			t.Errorf("the seat left, or the pauses failed no tests: %+v", d.Health())
+		}
+	})
 }
 
 func TestANodeThatWasSlowForAWhileComesBackWithItsAnswers(t *testing.T) {
