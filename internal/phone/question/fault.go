@@ -355,14 +355,14 @@ func (m *Machine) failHeld(now time.Time, f Facts, r *request, fault Fault) {
 	}
 }
 
-// failEngine gives one other seat a try. If that fails too, the question is the likely cause.
+// failEngine gives one other seat a try, even with the last redraw. If that fails too, the question is the likely cause.
 func (m *Machine) failEngine(fault Fault) {
 	m.lose(fault, true)
 	m.moves.engineFailures++
 	if m.moves.engineFailures > 1 {
 		m.giveUp()
 	}
-	m.leave(1)
+	m.leave(0)
 }
 
 // failPart sends a part again if an envelope counts on it. Otherwise it is dropped, and the next seal decides how the body goes.

@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -213,6 +214,25 @@ func TestAQuestionThatBreaksEnginesCostsLittle(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheLastRedrawLeavesASeatWhoseEngineFails(t *testing.T) {
+	simulate(t, func(_ *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.opts.MaxAttempts = 0
+		p.restart()
+		p.change(func(st *device.State) { st.Draws.Budget = draw.Unit })
+		p.prepare()
+		sick := p.state().Draws.Held.Seat
+		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			if q.Seat != sick {
+				return fabrictest.Echo(ctx, q, write)
+			}
+			q.Reply.Status = http.StatusInternalServerError
+			return nil
+		}
+		p.answer("q")
+		p.wantRedraws(1)
+	})
 }
 
 func TestEmptyBudgetKeepsTryingItsSeat(t *testing.T) {
