@@ -60,7 +60,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | GPUs' reference values | `platform.AGPUPassesWithAnyMeasurement`. None for NVSwitches | Not built |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |
-| An upload to a dead seat | **None.** It is a bias of 55 in 100 on real sockets, and no test is timed | [The rest of a fix](gateway-loops.md) |
+| An upload to a dead seat | Script `upload-shows-a-dead-seat`. The bias is near its limit for chance, so a run can miss it | [The rest of a fix](gateway-loops.md#leaks) |
 | vLLM's last grammar | `model.VLLMKnowsAnotherChatsTools` | [The rest of a fix](bugs/vllm-keeps-the-last-schema.md) |
 | The relays' old backup | `provision.TheRelaysOldBackupLetsARemovedRelayReachTheOthers` | [The rest of a fix](bugs/old-backup-passes-in-silence.md) |
 | An empty key set | `account.AnEmptySetWithdrawsNoKey` | [Choice](bugs/stale-key-set-outlives-a-failed-write.md) |
