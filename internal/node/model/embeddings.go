@@ -8,12 +8,15 @@ import (
 	"encoding/binary"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -38,8 +41,51 @@ type vector struct {
 	Embedding jsontext.Value `json:"embedding"`
 }
 
+// keepTextsApart has the node send one text at a time to a llama.cpp that could otherwise get them wrong. With a decoder in several slots,
+// that server cuts the texts that it has at once to equal lengths, and pools only the last part of each. Only pooling by the last token survives that.
+// The server does not say which pooling a model's file names.
+func (e *Engine) keepTextsApart(ctx context.Context, config *launch.Model) error {
+	if !embeds(config.Args) && !e.tester.serves[vectorMedium] || e.spare.slots == 1 || config.Option("--pooling") == "last" {
+		return nil
+	}
+	if err := e.server.overwriteSlot(ctx, 0); declined(err) {
+		return nil // an encoder, which reads each text whole
+	} else if err != nil {
+		return err
+	}
+	e.server.textTurn = make(chan struct{}, 1)
+	e.tester.server.textTurn = e.server.textTurn
+	return nil
+}
+
+// textsAtOnce is how many texts a call of embed may have.
+func (s *server) textsAtOnce() int {
+	if s.textTurn != nil {
+		return 1
+	}
+	return pieceTexts
+}
+
 // embed returns a vector for each text, in their order.
 func (s *server) embed(ctx context.Context, r *chat.Embeddings) (*vectors, error) {
+	if s.textTurn != nil {
+		select {
+		case s.textTurn <- struct{}{}:
+		case <-time.After(s.stall):
+			return nil, faultStalled
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		// A text that is given up keeps its turn until the server has let go of it.
+		var open sync.WaitGroup
+		ctx = lingerIn(ctx, &open)
+		defer func() {
+			go func() {
+				open.Wait()
+				<-s.textTurn
+			}()
+		}()
+	}
 	salted := struct {
 		*chat.Embeddings
 		CacheSalt string `json:"cache_salt"` // as for a chat
@@ -74,14 +120,18 @@ func (e *Engine) embeddingsJob(q *node.Question, a node.Answer) (*job, error) {
 	// A second try goes on where the first has failed.
 	j.try = func(ctx context.Context) error {
 		for len(all.Data) < len(r.Input) {
-			// The node does the encoding, since a server may pass over that field.
-			piece := &chat.Embeddings{Model: e.name(r.Model), Dimensions: r.Dimensions, EncodingFormat: "float", Input: nextPiece(r.Input[len(all.Data):])}
 			err := e.guard.alone(ctx, j.number, func(ctx context.Context) error {
-				got, err := e.server.embed(ctx, piece)
-				if err != nil {
-					return err
+				for texts := range slices.Chunk(nextPiece(r.Input[len(all.Data):]), e.server.textsAtOnce()) {
+					// The node does the encoding, since a server may pass over that field.
+					got, err := e.server.embed(ctx, &chat.Embeddings{Model: e.name(r.Model), Dimensions: r.Dimensions, EncodingFormat: "float", Input: texts})
+					if err == nil {
+						err = all.add(got)
+					}
+					if err != nil {
+						return err
+					}
 				}
-				return all.add(got)
+				return nil
 			})
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return err

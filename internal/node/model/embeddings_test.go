@@ -1,17 +1,23 @@
 package model
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -61,4 +67,80 @@ func TestVectorsHaveTheSizeAndEncodingThatWereAskedFor(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Whether two texts meet in the server depends on its timing. They nearly always do if nothing keeps them apart.
+func TestLlamaGivesATextOneVectorWhateverIsEmbeddedBesideIt(t *testing.T) {
+	model, _ := tinymodel.Write(t)
+	const long, short = `"Severe allergy to penicillin. Has a mild cough."`, `"Her knee hurts."`
+	for _, pooling := range []string{"mean", "cls"} {
+		e := llama(t, "--model", model, "--embeddings", "--pooling", pooling)
+		embed := func(texts string) (answer struct {
+			Data []struct{ Embedding []float64 }
+		}) { if a, err := put(t, e, chat.EmbeddingsPath, `{"input":[`+texts+`]}`); err != nil || json.Unmarshal(a.Bytes(), &answer) != nil {
+			t.Fatalf("got %.100s, %v", a, err)
+		}; return answer }
+		alone := embed(long).Data[0].Embedding
+		for i, v := range embed(strings.Repeat(long+","+short+",", 15) + long).Data {
+			if i%2 == 0 && !slices.EqualFunc(v.Embedding, alone, func(a, b float64) bool { return math.Abs(a-b) < 0.01 }) {
+				t.Errorf("with %s pooling, text %d of a batch has another vector than it has alone", pooling, i)
+			}
+		}
+	}
+}
+
+func TestADecoderThatMayPoolAWholeTextGetsOneAtATime(t *testing.T) {
+	for _, c := range []struct {
+		pooling     []string
+		slots, most int
+		encoder     bool
+	}{
+		{pooling: []string{"--pooling", "mean"}, slots: 4, most: 1},
+		{slots: 4, most: 1}, // The model's file names the pooling.
+		{pooling: []string{"--pooling", "last"}, slots: 4, most: 6},
+		{pooling: []string{"--pooling", "mean"}, slots: 1, most: 6},
+		{pooling: []string{"--pooling", "mean"}, slots: 4, most: 6, encoder: true},
+	} {
+		simulate(t, func(t *testing.T, s *standIn) {
+			s.embeds()
+			var mu sync.Mutex
+			inside, most, embed := 0, 0, s.answer
+			count := func(texts int) {
+				mu.Lock()
+				defer mu.Unlock()
+				inside += texts
+				most = max(most, inside)
+			}
+			s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
+				var request struct{ Input []string }
+				json.Unmarshal([]byte(body), &request)
+				if r.URL.Path != chat.EmbeddingsPath && c.encoder {
+					w.WriteHeader(http.StatusInternalServerError)
+				}
+				count(len(request.Input))
+				defer count(-len(request.Input))
+				embed(w, r, body) // which goes on after a hang-up, as llama.cpp may
+			}
+			s.spare.slots = c.slots
+			if err := s.keepTextsApart(t.Context(), &launch.Model{Args: append(c.pooling, "--embeddings")}); err != nil {
+				t.Fatal(err)
+			}
+			brief, cancel := context.WithTimeout(t.Context(), time.Second/2)
+			defer cancel()
+			s.Answer(brief, &node.Question{Method: "POST", Path: chat.EmbeddingsPath, Body: []byte(`{"input":["1","2"]}`)}, new(recorded))
+			var all sync.WaitGroup
+			for range 2 {
+				all.Go(func() {
+					a, err := put(t, s.Engine, chat.EmbeddingsPath, `{"input":["3","4"]}`)
+					if err != nil || !strings.Contains(a.String(), `"index":1,"embedding":[4,1]`) || !strings.Contains(a.String(), `"prompt_tokens":2`) {
+						t.Errorf("%+v: got %s, %v", c, a, err)
+					}
+				})
+			}
+			all.Wait()
+			if most != c.most || s.tester.server.textTurn != s.server.textTurn {
+				t.Errorf("%+v: the server had %d texts at once, or the node's tests do not take turns", c, most)
+			}
+		})
+	}
 }

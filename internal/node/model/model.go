@@ -110,6 +110,9 @@ func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc
 		if e.guard, err = guardLlama(ctx, &e.server, config.Args, e.spare.slots); err != nil {
 			return nil, fmt.Errorf("keeping the model server from reusing prompts: %w", err)
 		}
+		if err := e.keepTextsApart(ctx, config); err != nil {
+			return nil, fmt.Errorf("finding whether the model is an encoder: %w", err)
+		}
 	}
 	if err := e.startCache(ctx, config, want.Kind != ""); err != nil {
 		return nil, fmt.Errorf("checking the model server's prompt cache: %w", err)

@@ -61,6 +61,8 @@ type server struct {
 	isLlama bool
 	// slots is set in the tester's way to a llama.cpp that caches, so that a test saves the chat whose slot it takes.
 	slots *slotTable
+	// textTurn is set if the server may have only one text to embed at a time, and has an item while it does. The tester's way shares it.
+	textTurn chan struct{}
 	// steps counts the progress of all answers, and open the calls that have not ended.
 	steps atomic.Uint64
 	open  atomic.Int64
