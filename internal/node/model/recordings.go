@@ -3,6 +3,7 @@ package model
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/photo"
@@ -27,8 +28,7 @@ func (d dialect) soundOf(r *chat.Request) (total float64, _ error) {
 			if part.InputAudio == nil {
 				continue
 			}
-			least := mp3Seconds(part.InputAudio.Data)
-			most := least
+			least, most := mp3Seconds(part.InputAudio.Data)
 			if part.InputAudio.Format == "wav" {
 				least, most = wavSeconds(part.InputAudio.Data)
 			}
@@ -81,16 +81,48 @@ func wavSeconds(file []byte) (least, most float64) {
 	return least / rate, most / rate
 }
 
-// mp3Seconds returns how long a row of MP3 frames lasts.
-func mp3Seconds(frames []byte) (seconds float64) {
+// mp3Seconds returns the least and the most that a decoder may make of a row of MP3 frames.
+// It takes the length from an encoder's tag in the first frame that it can decode, which may be any.
+func mp3Seconds(frames []byte) (least, most float64) {
 	const mpeg1, layer3 = 3, 1
+	var sum float64
+	least = math.Inf(1)
 	for ; photo.MP3FrameSize(frames) > 0; frames = frames[min(photo.MP3FrameSize(frames), len(frames)):] {
 		version, layer := frames[1]>>3&3, frames[1]>>1&3
 		samples := [4]float64{0, 1152, 1152, 384}[layer]
 		if layer == layer3 && version != mpeg1 {
 			samples = 576
 		}
-		seconds += samples * [4]float64{4, 0, 2, 1}[version] / [3]float64{44100, 48000, 32000}[frames[2]>>2&3]
+		rate := [3]float64{44100, 48000, 32000}[frames[2]>>2&3] / [4]float64{4, 0, 2, 1}[version]
+		sum += samples / rate
+		if count, trimmed, ok := encodersTag(frames); ok {
+			least, most = min(least, (count*samples-trimmed)/rate), max(most, count*samples/rate)
+		}
 	}
-	return seconds
+	return min(least, sum), max(most, sum)
+}
+
+// encodersTag returns the count of frames in the first frame's "Xing" or "Info" tag, if it has one, and the samples that the tag has a decoder leave out.
+func encodersTag(frames []byte) (count, trimmed float64, ok bool) {
+	const mpeg1, mono, decodersDelay = 3, 3, 529
+	sideInfo := [2]int{17, 9} // its size with two channels, and with one
+	if frames[1]>>3&3 == mpeg1 {
+		sideInfo = [2]int{32, 17}
+	}
+	checksum := 2 * int(^frames[1]&1)
+	at := 4 + checksum + sideInfo[frames[3]>>6/mono]
+	if len(frames) < at+12 || string(frames[at:at+4]) != "Xing" && string(frames[at:at+4]) != "Info" || frames[at+7]&1 == 0 {
+		return 0, 0, false
+	}
+	count, flags := float64(binary.BigEndian.Uint32(frames[at+8:])), frames[at+7]
+	// The flags say which fields the tag has. The delay and the padding, of 12 bits each, stand 21 bytes after those.
+	at += 8 + 21
+	for bit, size := range []int{4, 4, 100, 4} {
+		at += size * int(flags>>bit&1)
+	}
+	if at+4 <= min(photo.MP3FrameSize(frames), len(frames)) {
+		both := binary.BigEndian.Uint32(frames[at:]) >> 8
+		trimmed = float64(both>>12 + max(both&0xfff, decodersDelay))
+	}
+	return count, trimmed, true
 }

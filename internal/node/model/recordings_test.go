@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,6 +27,15 @@ func anMP3(frames int) []byte {
 	return bytes.Repeat(append([]byte("\xff\xe3\x18\xc0"), make([]byte, 68)...), frames)
 }
 
+// anEncodersFrame is like one of anMP3, with a tag that counts frames and trims samples from each end. It has a field for each of flags' low two bits.
+func anEncodersFrame(flags, count, delay, padding uint32) []byte {
+	tag := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte("Info"), flags), count)
+	tag = binary.BigEndian.AppendUint32(append(tag, make([]byte, flags&2*2+21)...), (delay<<12|padding)<<8)
+	frame := anMP3(1)
+	copy(frame[13:], tag)
+	return frame
+}
+
 func withRecordings(files ...[]byte) string {
 	var parts []string
 	for _, file := range files {
@@ -42,6 +52,14 @@ func TestARecordingThatCouldEndLlamaIsRefused(t *testing.T) {
 		{withRecordings(aWAV(6000, 1)), "30 minutes"},
 		{withRecordings(aWAV(1000, 1), aWAV(1000, 1)), "30 minutes"},
 		{withRecordings(anMP3(25100)), "30 minutes"},
+		{withRecordings(slices.Concat(anEncodersFrame(3, 3, 576, 700), anMP3(3))), ""},
+		{withRecordings(slices.Concat(anEncodersFrame(1, 9, 576, 700), anMP3(9), anEncodersFrame(1, 9, 576, 700), anMP3(9))), ""},
+		{withRecordings(slices.Concat(anEncodersFrame(3, 3, 576, 1151), anMP3(3))), "at least"},
+		{withRecordings(slices.Concat(anEncodersFrame(1, 3, 1198, 0), anMP3(3))), "at least"},
+		// Cleaning corrects the count of none of these.
+		{withRecordings(slices.Concat(anEncodersFrame(1<<8|1, 1, 46, 0), anMP3(100))), "at least"},
+		{withRecordings(slices.Concat(anMP3(1), anEncodersFrame(1, 1, 46, 0), anMP3(100))), "at least"},
+		{withRecordings(slices.Concat(anEncodersFrame(1<<8|1, 1<<20, 0, 0), anMP3(100))), "30 minutes"},
 	} {
 		simulate(t, func(t *testing.T, s *standIn) {
 			s.says(word("a") + ended("stop") + done)
@@ -68,9 +86,12 @@ func TestARecordingThatFilledTheMemoryGoesToNoSecondNode(t *testing.T) {
 func FuzzSeconds(f *testing.F) {
 	f.Add(aWAV(8, 8000))
 	f.Add(anMP3(2))
+	f.Add(anEncodersFrame(15, 3, 576, 700)[:22])
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if least, most := wavSeconds(file); least > most || most < 0 || mp3Seconds(file) < 0 {
-			t.Errorf("it lasts from %v to %v s", least, most)
+		for _, seconds := range []func([]byte) (float64, float64){wavSeconds, mp3Seconds} {
+			if least, most := seconds(file); least > most || most < 0 {
+				t.Errorf("it lasts from %v to %v s", least, most)
+			}
 		}
 	})
 }
