@@ -52,6 +52,8 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 			b.tools[tool.Function.Name] = b.grammar.Parameters(tool.Function.Parameters).Or(b.tools[tool.Function.Name])
 		}
 		b.answer, r.ToolChoice = b.form.grammar(b.grammar, b.tools, t), &chat.ToolChoice{Mode: "none"}
+	case d.blindToCalls: // A call would pass for words.
+		return errors.New(`this model's chat template has no place for calls of tools, so its server cannot read them: leave out "tools", or set "tool_choice" to none`)
 	case t.mustCall && d.bound != nil && d.bound.budget >= 0: // which can abort the server
 		return errors.New(`this model server cannot require a call while its release limits reasoning: set "tool_choice" to auto`)
 	case !t.mustCall && len(r.LogitBias) > 0: // The server binds no token until a call's mark has ended, and aborts if that token holds more than its grammar allows.

@@ -77,9 +77,12 @@ func TestLlamaGivesATextOneVectorWhateverIsEmbeddedBesideIt(t *testing.T) {
 		e := llama(t, "--model", model, "--embeddings", "--pooling", pooling)
 		embed := func(texts string) (answer struct {
 			Data []struct{ Embedding []float64 }
-		}) { if a, err := put(t, e, chat.EmbeddingsPath, `{"input":[`+texts+`]}`); err != nil || json.Unmarshal(a.Bytes(), &answer) != nil {
-			t.Fatalf("got %.100s, %v", a, err)
-		}; return answer }
+		}) {
+			if a, err := put(t, e, chat.EmbeddingsPath, `{"input":[`+texts+`]}`); err != nil || json.Unmarshal(a.Bytes(), &answer) != nil {
+				t.Fatalf("got %.100s, %v", a, err)
+			}
+			return answer
+		}
 		alone := embed(long).Data[0].Embedding
 		for i, v := range embed(strings.Repeat(long+","+short+",", 15) + long).Data {
 			if i%2 == 0 && !slices.EqualFunc(v.Embedding, alone, func(a, b float64) bool { return math.Abs(a-b) < 0.01 }) {

@@ -44,6 +44,12 @@ func learnDialect(ctx context.Context, s *server, model listedModel, want launch
 	if err == nil && prompts != nil {
 		d.template, err = learnTemplate(ctx, prompts)
 	}
+	// llama.cpp finds the form of calls in the template, which may write one and still fail on its result. vLLM has parsers of its own.
+	if err == nil && d.llama != nil && !d.template.showsCalls {
+		var shows bool
+		shows, err = prompts.shows(ctx, chatOfCallAlone)
+		d.llama.blindToCalls = !shows
+	}
 	if err != nil {
 		return d, fmt.Errorf("trying the model's chat template: %w", err)
 	}

@@ -52,6 +52,24 @@ func TestOnlyPlainChatsThatTheTemplateShowsWholeNeedNoOutline(t *testing.T) {
 	}
 }
 
+func TestLlamaIsOfferedNoToolsUnderATemplateThatCannotWriteACall(t *testing.T) {
+	tools := `"max_tokens":1,"tools":[{"type":"function","function":{"name":"f"}}]`
+	for template, want := range map[string]error{
+		templateWith("", ""): problem.Rejected,
+		templateWith(`{{ raise_exception("no calls") }}`, ""): problem.Rejected,
+		// The server alone reads this form, which serves for one turn.
+		templateWith(callWithID, `{{ raise_exception("no results") if messages[-1].role == "tool" }}`): nil,
+	} {
+		e := speakerOf(t, template, nil).Engine
+		if _, err := put(t, e, chat.Path, chatOf("q", tools)); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v, under %s", err, want, template)
+		}
+		if _, err := put(t, e, chat.Path, chatOf("q", tools+`,"tool_choice":"none"`)); err != nil {
+			t.Errorf("with no call allowed, got %v under %s", err, template)
+		}
+	}
+}
+
 func readsEveryTextAsText(t *testing.T, e *Engine) {
 	read := func(path, body, text string) (int, error) {
 		a, err := put(t, e, path, strings.Replace(body, "§", text, 1))
