@@ -27,6 +27,7 @@ All were unchanged, at `small`, one at a time on eight cores of a busy machine. 
 | `f485fd38`, with `--probes 0.1` | Passed | 8, 6, 102 |
 | The fix, traced | Passed | 115, 41, 32 |
 | `c697764e`, the fix | Passed three times of three | 127, 45, 147; 127, 48, 61; 118, 8, 154 |
+| `e4fa587c`, with later fixes to the phone | Passed, in one run | 103, 51, 75 |
 
 | On `c697764e` | Result | Goodput | p99 refusal, in ms |
 |---|---|---|---|
