@@ -62,6 +62,7 @@ func (d *llamaDialect) constraints(r *chat.Request, t *terms) error {
 		return errors.New(`this model server cannot give "logprobs" beside "tools" with "stop" or the start of an answer: leave one out`)
 	default:
 		show, t.serverBindsCalls = func(s chat.Schema) chat.Schema { return b.grammar.Unbound(s, d.toolTemplate) }, true
+		t.groupsDigits = d.groupsDigits
 		r.Stream = !r.Logprobs // its stream would leave out the probabilities of the calls' marks
 	}
 	for i := range r.Tools {

@@ -284,6 +284,43 @@ func TestANumberThatLlamasOwnGrammarMayHaveCutFailsTheCall(t *testing.T) {
 	}
 }
 
+func TestANumberInThePlaceOfAForbiddenGroupOfDigitsFailsTheCall(t *testing.T) {
+	const head, tail = `<tool_call>{"name": "f", "arguments": {"d":`, `}, "id": "a"}</tool_call>`
+	// The model writes a start, and then the first of two ends that the grammar allows. If that is the second, the number has changed.
+	cases := []struct {
+		start, first, second string
+		changed              bool
+	}{
+		{"2e-", "05", "4", true},
+		{"0.123456789012345", "678", "", true},
+		{"12345678901234", "567", "", true},
+		{"1234567890", "123", "", false},
+		{"0.000", "02", "", false},
+		{`"2e-`, `05"`, `4"`, false},
+	}
+	texts := []string{"05"}
+	for _, c := range cases {
+		texts = append(texts, head+c.start, c.first+tail, c.second+tail)
+	}
+	s := speakerOf(t, templateWith(callWithID, ""), texts)
+	for _, c := range cases {
+		bias := map[int]int{s.tokenOf(head + c.start): 240, s.tokenOf(c.first + tail): 180, s.tokenOf(c.second + tail): 120, endToken: 60}
+		got, err := s.answers(t, bias, chatOf("q", `"temperature":0,"repeat_penalty":10,"tool_choice":"required",`+strictTool(`{"type":"object"}`)))
+		if c.changed && !errors.Is(err, errForcedNumber) || !c.changed && (err != nil || argumentsOf(got) != `{"d":`+c.start+c.first+"}") {
+			t.Errorf("%s gave %s, %v", c.start+c.first, argumentsOf(got), err)
+		}
+	}
+}
+
+func TestAModelThatWritesSingleDigitsKeepsItsExponentsAndLongNumbers(t *testing.T) {
+	const arguments = `{"d":[2e-5,0.123456789012345]}`
+	const call = `<tool_call>{"name": "f", "arguments": ` + arguments + `, "id": "a"}</tool_call>`
+	s := speakerOf(t, templateWith(callWithID, ""), []string{call})
+	if got, err := s.means(t, strictTool(`{"type":"object"}`), call); err != nil || argumentsOf(got) != arguments {
+		t.Errorf("it gave %s, %v", argumentsOf(got), err)
+	}
+}
+
 func TestTheNodeReadsCallsInEachTemplatesForm(t *testing.T) {
 	const arguments = `{"dose":5e-05,"note":" a"}`
 	for template, call := range map[string]string{

@@ -17,6 +17,12 @@ func (d *llamaDialect) learnForms(ctx context.Context, s *server, controlTokens 
 	if d.toolTemplate.WritesJSON, err = writesJSON(ctx, s); err != nil {
 		return err
 	}
+	const digits = "0505050505050505"
+	tokens, err := tokenize(ctx, s, digits, false)
+	if err != nil {
+		return err
+	}
+	d.groupsDigits = len(tokens) < len(digits)
 	marks, err := learnThoughts(ctx, s)
 	t := trial{server: s, marks: marks}
 	if t.note(err); t.marks != nil {

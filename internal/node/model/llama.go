@@ -18,6 +18,8 @@ import (
 // A llamaDialect rewrites requests for llama.cpp. Its tests run each field of the allow-list against the real server.
 type llamaDialect struct {
 	vocabulary uint32 // how many tokens the model has
+	// groupsDigits says that some of them hold several digits.
+	groupsDigits bool
 	// thoughts is nil if the server parts no reasoning from an answer, and calls if only the server can read the model's calls.
 	thoughts *thoughtMarks
 	calls    *callForm

@@ -82,12 +82,22 @@ func (g *Grammar) Unbound(s chat.Schema, t Template) chat.Schema {
 	})
 }
 
-// forcedNumber matches the numbers at which llama.cpp's own grammar allows no further digit: 16 in a row, or an exponent of 0.
-var forcedNumber = regexp.MustCompile(`\d{16}|[eE][+-]?0$`)
+// llama.cpp's own grammar allows 16 digits in a row, and none after an exponent's leading zero. It forbids a whole token that goes further.
+var (
+	// cutNumber matches where a model that writes one digit at a time is stopped.
+	cutNumber = regexp.MustCompile(`\d{16}|[eE][+-]?0$`)
+	// divertedNumber matches where a token of up to three digits may have been forbidden. Any exponent may stand in the place of "05".
+	divertedNumber = regexp.MustCompile(`\d{14}|[eE]`)
+)
 
-// MayBeForced reports whether llama.cpp's own grammar may have cut a number short in some JSON, as it makes 5e-0 of 5e-05.
-func MayBeForced(text string) bool {
-	return slices.ContainsFunc(textOrNumber.FindAllString(text, -1), func(token string) bool { return token[0] != '"' && forcedNumber.MatchString(token) })
+// MayBeForced reports whether llama.cpp's own grammar may have changed a number in some JSON, as it makes 5e-0 of 5e-05.
+// groupsDigits says that the model has tokens of several digits.
+func MayBeForced(text string, groupsDigits bool) bool {
+	forced := cutNumber
+	if groupsDigits {
+		forced = divertedNumber
+	}
+	return slices.ContainsFunc(textOrNumber.FindAllString(text, -1), func(token string) bool { return token[0] != '"' && forced.MatchString(token) })
 }
 
 // rewrite lists all of a tool's properties at its root, and makes a further change.
