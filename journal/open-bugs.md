@@ -45,6 +45,8 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A server fails every chat, and embeds | `model.AServerThatFailsEveryChatPassesForOneThatOnlyEmbeds` | The node ends once a chat is answered, and no more was tried |
 | zod's four strings | `schema.FourOfZodsStringsAreRefused` | Not tried |
 | A sideways JPEG | `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` | [Attempt](bugs/sideways-progressive-is-rejected.md) |
+| An orientation outside EXIF | `photo.AnOrientationOutsideEXIFIsDropped` | [Not tried](bugs/orientation-outside-exif.md) |
+| An MP3 inside a WAV | `model.AnMP3InsideAWAVIsCalledTooShort` | [Not tried](bugs/mp3-inside-wav.md) |
 | Two kinds of media | `photo.AnMP3InFreeFormatIsRefused`, `photo.ABitmapThatWrapsAPNGIsRefused` | [The rest of a fix](bugs/odd-media-files.md) |
 | A seat breaks off openings | `draw.ASeatThatBreaksOffUnnamedOpeningsKeepsWhicheverGoesOn`, `scenario.AVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings` | [Proof and attempts](unnamed-chats.md) |
 | A regenerated turn visits other seats | `scenario.ARegeneratedSecondTurnGoesToChatsThatOpenedAlikeSince` | [The rest of a fix](bugs/regenerated-turn-visits-old-seats.md) |

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -69,6 +70,16 @@ func TestARecordingThatCouldEndLlamaIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueAnMP3InsideAWAVIsCalledTooShort(t *testing.T) {
+	const mp3Codec, samplesEach = 0x55, 576
+	sound := anMP3(28) // 2 s
+	file := append(aWAV(uint32(len(sound)), 8000)[:44], sound...)
+	binary.LittleEndian.PutUint16(file[20:], mp3Codec)
+	binary.LittleEndian.PutUint32(file[32:], samplesEach) // as ffmpeg fills in a block's size, with no bits a sample
+	_, err := dialect{llama: new(llamaDialect)}.soundOf(&chat.Request{Messages: []chat.Message{{Content: &chat.Content{Parts: []chat.Part{{InputAudio: &chat.Audio{Format: "wav", Data: file}}}}}}})
+	known.Issue(t, err != nil && strings.Contains(err.Error(), "at least"), "got %v", err)
 }
 
 func TestARecordingThatFilledTheMemoryGoesToNoSecondNode(t *testing.T) {

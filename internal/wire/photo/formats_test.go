@@ -4,6 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"hash/crc32"
+	"image"
+	"image/jpeg"
+	"image/png"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -104,10 +109,10 @@ func TestABitmapLosesWhatFollowsItsPicture(t *testing.T) {
 
 func TestKnownIssueABitmapThatWrapsAPNGIsRefused(t *testing.T) {
 	const isPNG = 5
-	png := load(t, "png")
-	width, height := int(binary.BigEndian.Uint32(png[16:])), int(binary.BigEndian.Uint32(png[20:]))
-	_, err := Clean([]byte("BM" + le32(54+len(png)) + le32(0) + le32(54) + le32(40) + le32(width) + le32(height) +
-		"\x01\x00\x00\x00" + le32(isPNG) + le32(len(png)) + strings.Repeat("\x00", 16) + string(png)))
+	file := load(t, "png")
+	width, height := int(binary.BigEndian.Uint32(file[16:])), int(binary.BigEndian.Uint32(file[20:]))
+	_, err := Clean([]byte("BM" + le32(54+len(file)) + le32(0) + le32(54) + le32(40) + le32(width) + le32(height) +
+		"\x01\x00\x00\x00" + le32(isPNG) + le32(len(file)) + strings.Repeat("\x00", 16) + string(file)))
 	known.Issue(t, err != nil, "got %v", err)
 }
 
@@ -180,5 +185,28 @@ func TestFilesThatDecodersReadAreNotRefused(t *testing.T) {
 		if got, _, err := CleanRecording([]byte(lead + sound)); err != nil || string(got) != sound {
 			t.Errorf("an MP3 after %.20q: got %d of %d bytes, %v", lead, len(got), len(sound), err)
 		}
+	}
+}
+
+func TestKnownIssueAnOrientationOutsideEXIFIsDropped(t *testing.T) {
+	const xmp = "http://ns.adobe.com/xap/1.0/\x00" + `<x:xmpmeta xmlns:x="adobe:ns:meta/"><rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#">` +
+		`<rdf:Description xmlns:tiff="http://ns.adobe.com/tiff/1.0/" tiff:Orientation="6"/></rdf:RDF></x:xmpmeta>`
+	const exif = exifPrefix + "MM\x00*\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00\x00\x00\x00\x00"
+	const app1, afterHeader = 0xe1, len(pngSignature) + 25
+	var j, p bytes.Buffer
+	picture := image.NewGray(image.Rect(0, 0, 8, 4))
+	if err := errors.Join(jpeg.Encode(&j, picture, nil), png.Encode(&p, picture)); err != nil {
+		t.Fatal(err)
+	}
+	text := fmt.Appendf(nil, "tEXtRaw profile type exif\x00\nexif\n%8d\n%x\n", len(exif), exif)
+	chunk := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(text)-4)), text, binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(text)))
+	for name, file := range map[string][]byte{
+		"XMP":         slices.Insert(j.Bytes(), 2, appendSegment(nil, app1, nil, []byte(xmp))...),
+		"raw profile": slices.Insert(p.Bytes(), afterHeader, chunk...),
+	} {
+		t.Run(name, func(t *testing.T) {
+			clean, err := Clean(file)
+			known.Issue(t, err == nil && clean.Orientation != 6, "got orientation %d, %v", clean.Orientation, err)
+		})
 	}
 }
