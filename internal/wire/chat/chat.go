@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -172,10 +173,13 @@ func ScrubAsk(question []byte, allowRaw bool) ([]byte, error) {
 	}
 }
 
+// svgStart matches XML's declarations and comments, and then an SVG's first tag up to its namespace.
+var svgStart = regexp.MustCompile(`^(<\?[^>]*>|<!--(-?[^-])*-->|<!DOCTYPE[^[>]*(\[[^]]*\]\s*)?>|\s)*<svg\s[^>]*www\.w3\.org/2000/svg`)
+
 // isDocument reports whether a text is a PDF, RTF or SVG file, which may be all ASCII. Text that only speaks of them, or quotes an SVG, is text.
 func isDocument(text []byte) bool {
 	text = bytes.Trim(text, byteOrderMark+" \t\r\n")
 	starts := func(mark string) bool { return bytes.HasPrefix(text, []byte(mark)) }
-	svg := (starts("<?xml ") || starts("<svg")) && bytes.Contains(text, []byte("www.w3.org/2000/svg")) && bytes.Index(text, []byte("</svg>")) == len(text)-len("</svg>")
+	svg := starts("<") && svgStart.Match(text) && bytes.Index(text, []byte("</svg>")) == len(text)-len("</svg>")
 	return svg || starts("%PDF-") && bytes.Contains(text, []byte("%%EOF")) || starts(`{\rtf1\`)
 }

@@ -243,6 +243,8 @@ func TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed(t *testing.T) {
 		"PK\x03\x04\x14\x00", "II+\x00\x08\x00\x00\x00", "\x00\x00\x00\x0cJXL \r\n\x87\n", strings.Repeat("\x00", 128) + "DICM\x02\x00",
 		"RIFF\x00\x00\x00\x00WAVE", "ID3\x03\x00", "\xff\xfb\x90\x00",
 		svg, svg + "\r\n", "\ufeff<?xml version=\"1.0\"?>\n<!-- Created by SECRET -->\n" + svg + "\n",
+		`<!-- a > b --><!DOCTYPE svg PUBLIC "-//W3C//DTD SVG 1.1//EN" "svg11.dtd">` + svg,
+		`<?xml version="1.0"?><!DOCTYPE svg [<!ENTITY a "b"> <!ENTITY c "d">]><?pi?>` + svg,
 	} {
 		if sent, err := ScrubAsk([]byte(file), false); err == nil {
 			t.Errorf("%.20q was sent as %.20q", file, sent)
@@ -254,7 +256,8 @@ func TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed(t *testing.T) {
 	for _, text := range []string{
 		"", "%PDF-1.7 is at the top of my file. Why?", "RIFF is what?", "\ufeff38 °C\r\n", " \n",
 		"What does this draw? " + svg, svg + "\nWhat does it draw?", svg + " or " + svg, "<task>Describe it</task>" + svg, "<svg> must end in </svg>",
-		`<?xml version="1.0"?><pulse>61</pulse>`,
+		`<?xml version="1.0"?><pulse>61</pulse>`, "<svg> images do not open. Why not this one? " + svg,
+		`<?xml version="1.0"?><!-- a --><pulse>61</pulse> What does this draw? <!-- b -->` + svg,
 	} {
 		if sent, err := ScrubAsk([]byte(text), false); err != nil || string(sent) != text {
 			t.Errorf("%q gave %q, %v", text, sent, err)
