@@ -22,6 +22,8 @@ import (
 const (
 	// askSpendersEvery paces the questions to gateways and issuers that do not yet know every shard, and askSpenderFor bounds one.
 	askSpendersEvery, askSpenderFor = time.Second, 3 * time.Second
+	// askAllEvery is how many rounds of those questions pass before the others are asked too, since their configs may have dropped a shard.
+	askAllEvery = 10
 	// voidWitnesses is how many replicas must call an epoch void. That does not stop a hostile replica, whose peers believe it and report too.
 	voidWitnesses = 2
 )
@@ -74,7 +76,7 @@ func (r *ledgerReports) unaware(p Policy) map[mtls.Role][]serve.Endpoint {
 		own, said := p.regionOf(spender.Zone), r.shards[spender.Name]
 		return !slices.ContainsFunc(p.Shards, func(shard uint16) bool {
 			members, listed := p.Members[shard]
-			return slices.Contains(own.Shards, shard) && (listed && !amend.SameMembers(members, said[shard]) || len(p.Regions) > 1 && said[shard].Names == nil)
+			return slices.Contains(own.Shards, shard) && (said[shard].Names == nil || listed && !amend.SameMembers(members, said[shard]))
 		})
 	}
 	all := map[mtls.Role][]serve.Endpoint{
@@ -119,11 +121,21 @@ func (p Policy) hasUseFor(m *manifest.Manifest, shard uint16) bool {
 	return slices.Contains(p.Shards, shard) || uses(homes.Epochs(m), shard)
 }
 
-// askSpenders asks each server for its shards, for as long as it lacks one of the policy's.
+// spendersToAsk returns, by role, the servers that one round asks for their shards.
+func (c *controller) spendersToAsk(round int) map[mtls.Role][]serve.Endpoint {
+	p := c.policy()
+	all := c.ledger.unaware(p)
+	if round%askAllEvery == 0 {
+		all[mtls.Gateway], all[mtls.Issuer] = p.Gateways, p.Issuers
+	}
+	return all
+}
+
+// askSpenders keeps up with the shards that each server knows, until ctx ends.
 func (c *controller) askSpenders(ctx context.Context, id *mtls.Identity) {
-	for sleep.For(ctx, askSpendersEvery) == nil {
+	for round := 0; sleep.For(ctx, askSpendersEvery) == nil; round++ {
 		var calls sync.WaitGroup
-		for role, spenders := range c.ledger.unaware(c.policy()) {
+		for role, spenders := range c.spendersToAsk(round) {
 			for _, spender := range spenders {
 				calls.Go(func() { c.askSpender(ctx, id.Transport(mtls.Peer{Role: role, Name: spender.Name}), spender) })
 			}

@@ -7,9 +7,11 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/operator/ledger/replacements"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 )
 
 func TestAVoidEpochEndsAsSoonAsItsKeysPromiseAllows(t *testing.T) {
@@ -64,6 +66,40 @@ func TestANewShardGetsEpochsOnlyOnceEverySpenderKnowsItsMembers(t *testing.T) {
 		c.l.ledger.noteShards("issuer", other)
 		wantNext(1, five[1])
 	})
+}
+
+func TestAConfigFromBeforeAShardOfThreeWasRemovedGivesItNoEpoch(t *testing.T) {
+	three := manifest.Members{Quorum: 2, Names: []string{"a", "b", "c"}}
+	onCalendar(t, func(c *calendar) {
+		afterADay := func(used bool) {
+			c.t.Helper()
+			if c.pass(24 * time.Hour); uses(homes.Epochs(c.m), 1) != used {
+				c.t.Fatalf("the epochs are %+v", c.m.Ledger)
+			}
+		}
+		p := &c.l.cfg.Controller
+		p.Shards, p.Gateways = []uint16{1}, []serve.Endpoint{{Name: "gateway"}}
+		afterADay(false)
+		c.l.ledger.noteShards("gateway", manifest.ShardMembers{0: three})
+		afterADay(false)
+		c.l.ledger.noteShards("gateway", manifest.ShardMembers{0: three, 1: three})
+		afterADay(true)
+	})
+}
+
+func TestASpenderThatKnewEveryShardIsAskedAgain(t *testing.T) {
+	c := new(controller)
+	c.cfg.Controller = Policy{Shards: []uint16{0}, Gateways: []serve.Endpoint{{Name: "gateway"}}, Issuers: []serve.Endpoint{{Name: "issuer"}}}
+	c.ledger.noteShards("gateway", manifest.ShardMembers{0: {Quorum: 2, Names: []string{"a", "b", "c"}}})
+	asked := map[mtls.Role]int{}
+	for round := range 2 * askAllEvery {
+		for role, spenders := range c.spendersToAsk(round) {
+			asked[role] += len(spenders)
+		}
+	}
+	if asked[mtls.Gateway] != 2 || asked[mtls.Issuer] != 2*askAllEvery {
+		t.Errorf("the rounds asked %v", asked)
+	}
 }
 
 func TestAReplacementIsListedUntilItsShardIsRetired(t *testing.T) {
