@@ -28,6 +28,9 @@ var (
 
 // bundle signs q, and adds the chip's report if v's trust root demands hardware. It first checks that as a phone would.
 func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapshot, now time.Time) (bundle []byte, report *evidence.Report, err error) {
+	if !slices.ContainsFunc(v.Root().HardwareAuthorities, c.Certificate.IssuedBy) {
+		return nil, nil, fmt.Errorf("%w: no hardware authority of trust root %d issued the seat's certificate: copy the platform's newest folder, and restart it", errUnfit, v.Root().Version)
+	}
 	if !v.Root().Hardware {
 		return key.Bundle(c.Certificate, q), nil, nil
 	}

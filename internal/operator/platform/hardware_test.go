@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/gpu"
 )
@@ -61,6 +62,22 @@ func TestAPlatformQuotesOnlyWhatPhonesAccept(t *testing.T) {
 		seat.Certificate = chipless
 		if _, err := quote(); !errors.Is(err, errUnfit) {
 			t.Errorf("%s: a seat with no chip: %v", kind, err)
+		}
+	}
+}
+
+func TestAPlatformDoesNotQuoteUnderARetiredAuthority(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	f := viewtest.NewFleet(2, now)
+	seat, successor := SeatConfig{Certificate: f.Certificate(0)}, attester.NewAuthoritySigner(viewtest.Seed()).Key()
+	for _, c := range []struct {
+		authorities []attest.AuthorityKey
+		want        error
+	}{{[]attest.AuthorityKey{successor, f.Authority.Key()}, nil}, {[]attest.AuthorityKey{successor}, errUnfit}} {
+		f.Root.HardwareAuthorities = c.authorities
+		_, _, err := seat.bundle(f.SeatKey(0), f.Quote(0, make([]byte, attest.MaxHPKEKeySize), now), f.Snapshot(now), now)
+		if !errors.Is(err, c.want) {
+			t.Errorf("under %d authorities: got %v, want %v", len(c.authorities), err, c.want)
 		}
 	}
 }
