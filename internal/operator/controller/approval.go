@@ -46,6 +46,11 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		if err := l.policy().checkRegions(table.Pools, d.manifest); err != nil {
 			return err
 		}
+		if prev != nil {
+			if err := l.policy().checkZones(before, table.Pools, l.watch.picture.Load().Seats); err != nil {
+				return err
+			}
+		}
 		d.manifest.Approval = next
 		if err := d.followApproval(); err != nil {
 			return err

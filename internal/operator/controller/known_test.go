@@ -28,3 +28,10 @@ func TestKnownIssueAShortDrainTakesOutASeatThatAPhoneStillHolds(t *testing.T) {
 		known.Issue(t, state == api.HeldOut, "while a phone may still hold its draw, the seat is %q", state)
 	})
 }
+
+// A replica that missed the folder with a later region's new zone leads, after the seats there were approved.
+func TestKnownIssueAnOldConfigPutsAPoolsSeatInAnotherRegion(t *testing.T) {
+	old := Policy{Regions: []Region{{Name: "eu", Zones: []string{"a"}}, {Name: "us", Zones: []string{"b"}}}}
+	atlas := old.atlas(twoPools().Pools)
+	known.Issue(t, atlas.Zones["new"] != atlas.Pools["us"], "a seat of region %q is judged by the gateways of region %q", atlas.Pools["us"], old.regionOf("new").Name)
+}

@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -117,6 +118,24 @@ func (p Policy) checkRegions(pools pool.List, m *manifest.Manifest) error {
 			return problem.New(problem.Conflict, "the first pool is in region %q, and the log's config has %q first: provision the regions, and copy the folders out", name, first)
 		case !takesTokens(m, pool.TagOf(name, pools[0].Region)):
 			return problem.New(problem.Conflict, `region %q takes no tokens yet: "status" says what it waits for`, name)
+		}
+	}
+	return nil
+}
+
+// checkZones refuses a roster that gains a seat whose address its pool's gateways would not be given.
+func (p Policy) checkZones(before, pools pool.List, seats []health.Seat) error {
+	atlas := p.atlas(pools)
+	for i, next := range pools {
+		added := next.Roster
+		if k := before.Index(next.Name); i == 0 || k > 0 {
+			added = added.Without(before[max(k, 0)].Roster)
+		}
+		for seat, h := range seats {
+			if added.Has(attest.Seat(seat)) && h.Heard && atlas.Zones[h.Zone] != atlas.Pools[next.Name] {
+				return api.InPool(next.Name, problem.New(problem.Conflict,
+					"seat %d is in zone %q, which the log's config does not have in region %q: if the zone is new, provision, and copy the log's folders", seat, h.Zone, next.Region))
+			}
 		}
 	}
 	return nil

@@ -118,8 +118,8 @@ func (s *state) approvalSerial() uint32 {
 	return s.manifest.Approval.Serial
 }
 
-func (l *leader) gatewayOf(r *http.Request) health.Gateway {
-	p, from := l.policy(), health.Gateway{Name: mtls.Caller(r).Name}
+func (l *leader) gatewayOf(r *http.Request, says api.Sender) health.Gateway {
+	p, from := l.policy(), health.Gateway{Name: mtls.Caller(r).Name, Zone: says.Zone}
 	for _, gateway := range p.Gateways {
 		if gateway.Name == from.Name {
 			from.Zone, from.OnlyZone = gateway.Zone, true
@@ -134,7 +134,7 @@ func (l *leader) gatewayOf(r *http.Request) health.Gateway {
 }
 
 func (l *leader) report(r *http.Request, report api.Report) (api.Doubts, error) {
-	from := l.gatewayOf(r)
+	from := l.gatewayOf(r, report.Sender)
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()
 	return l.watch.table.Report(time.Now(), from, report), nil
@@ -147,14 +147,14 @@ func (l *leader) source(_ *http.Request, wanted api.Wanted) (api.Source, error) 
 }
 
 // directory gives a gateway only the seats of its own region.
-func (l *leader) directory(r *http.Request, _ struct{}) ([]api.Place, error) {
+func (l *leader) directory(r *http.Request, says api.Sender) ([]api.Place, error) {
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()
 	places, regionOf := l.watch.table.Places(), l.watch.table.Atlas.Zones
 	if mtls.Caller(r).Role != mtls.Gateway {
 		return places, nil
 	}
-	own := regionOf[l.gatewayOf(r).Zone]
+	own := regionOf[l.gatewayOf(r, says).Zone]
 	return slices.DeleteFunc(places, func(p api.Place) bool { return regionOf[p.Zone] != own }), nil
 }
 

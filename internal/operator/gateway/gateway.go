@@ -77,6 +77,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return err
 	}
 	control := api.NewClient(cfg.Mirror.Logs, id)
+	control.Zone = cfg.Zone
 	defer control.Close()
 	serve.FollowConfig(env, func(next Config) {
 		spender.Follow(next.Ledger)

@@ -24,6 +24,9 @@ import (
 // A Client calls the controller. It carries out an order once, however many copies arrive, so a call tries
 // the log's replicas in turn until the leader answers or its context ends.
 type Client struct {
+	// Zone is the one that a gateway says it stands in. Set it before the first call.
+	Zone string
+
 	logs      []serve.Endpoint
 	http      *http.Client
 	platforms *http.Client // only a platform's client has one
@@ -51,6 +54,7 @@ const (
 // Report tells every replica which seats a gateway reaches, and returns the leader's reply. Asking
 // them in turn would make a new leader wait for the time-out of a silent one.
 func (c *Client) Report(ctx context.Context, r Report) (Doubts, error) {
+	r.Zone = c.Zone
 	replicas, replies := c.known.all(), make(chan *Doubts)
 	gone := make(chan struct{})
 	defer close(gone)
@@ -85,7 +89,7 @@ func (c *Client) Report(ctx context.Context, r Report) (Doubts, error) {
 // Directory returns the place of each seat that the leader has heard from. A new
 // leader has heard from few, so merge the result into what is already known.
 func (c *Client) Directory(ctx context.Context) ([]Place, error) {
-	return call[[]Place](ctx, c, "directory", struct{}{}, readPatience)
+	return call[[]Place](ctx, c, "directory", Sender{c.Zone}, readPatience)
 }
 
 // Status returns the leader's picture of the fleet.

@@ -35,8 +35,14 @@ type Heartbeat struct {
 	Wait  config.Duration `json:"wait,omitempty"`
 }
 
+// A Sender is what a gateway says of itself. That counts only with a leader whose config does not list it.
+type Sender struct {
+	Zone string `json:"zone,omitempty"`
+}
+
 // A Report lists the seats whose nodes a gateway reaches, and that take its questions.
 type Report struct {
+	Sender
 	Reached manifest.Roster `json:"reached"`
 	// NoLedger says that the gateway can spend no token.
 	NoLedger bool `json:"no_ledger,omitempty"`

@@ -33,7 +33,7 @@ const (
 
 // A Gateway is the sender of a report.
 type Gateway struct {
-	// Zone is the one that the controller's config gives it, or empty if that does not list it.
+	// Zone is the one that the controller's config gives it or, if that does not list it, the one that it gives itself, which may be empty.
 	Name, Zone string
 	// OnlyZone says that all gateways of its region stand in that zone.
 	OnlyZone bool
