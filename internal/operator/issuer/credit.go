@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -79,11 +80,10 @@ func (s *server) borrow(ctx context.Context, t *tally, want, own int) finding {
 	if list == nil {
 		return unsettled
 	}
-	replies := s.peers.ask(ctx, list, query, func(r tallyReply) {
-		q.with(t.number, t.day, func(h *holding) {
-			h.Totals.Net += int32(r.Credit)
-			h.learn(r.Transfers, r.Abandoned)
-		})
+	replies := s.peers.ask(ctx, list, query, func(peer serve.Endpoint, r tallyReply) {
+		if q.receive(&query, r); !r.heard {
+			s.unanswered.add(peer.Name, &query)
+		}
 	})
 	limit, enough := time.After(creditWait), false
 	for range list {
@@ -111,6 +111,14 @@ func (s *server) borrow(ctx context.Context, t *tally, want, own int) finding {
 		}
 	})
 	return found
+}
+
+// receive takes in a peer's reply to a query for credit.
+func (q *quota) receive(query *tallyQuery, r tallyReply) {
+	q.with(query.Number, query.Day, func(h *holding) {
+		h.Totals.Net += int32(r.Credit)
+		h.learn(r.Transfers, r.Abandoned)
+	})
 }
 
 func (t *tally) query() tallyQuery {

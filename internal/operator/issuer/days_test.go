@@ -82,7 +82,7 @@ func newFleet(t *testing.T, quota int) *fleet {
 	f := &fleet{t: t, began: time.Now(), jwt: must(account.NewMinter([32]byte{2}).Mint("ada", time.Now().Add(100*day)))}
 	for i := range 3 {
 		others := func() []serve.Endpoint {
-			return []serve.Endpoint{{Addr: fmt.Sprint("issuer:", (i+1)%3)}, {Addr: fmt.Sprint("issuer:", (i+2)%3)}}
+			return []serve.Endpoint{{Name: "next", Addr: fmt.Sprint("issuer:", (i+1)%3)}, {Name: "last", Addr: fmt.Sprint("issuer:", (i+2)%3)}}
 		}
 		f.issuers = append(f.issuers, newServer(serve.NewEnv("issuer"), f, newFixture(t, 1).accounts, newQuota(f, uint32(quota)), peers{&http.Client{Transport: f}, others}))
 		f.issuers[i].env.Now = f.witnessed

@@ -153,6 +153,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g.Go(func() error { deputy.Run(ctx); return nil })
 	g.Go(func() error { accounts.Run(ctx); return nil })
 	g.Go(func() error { quota.keepSpares(ctx, spareFiles, env.Log); return nil })
+	g.Go(func() error { s.repeatQueries(ctx); return nil })
 	g.Go(func() error { ring.Run(ctx); return nil })
 	g.Go(func() error { cert.Follow(ctx); return nil })
 	return g.Wait()

@@ -75,13 +75,13 @@ func inZones(issuers []serve.Endpoint, zones []string) []serve.Endpoint {
 
 // ask asks the listed peers at once, and hands each reply to got, on a goroutine of its own. The channel has one value for each
 // peer, which is zero if it has failed.
-func (p peers) ask(ctx context.Context, list []serve.Endpoint, query tallyQuery, got func(tallyReply)) <-chan tallyReply {
+func (p peers) ask(ctx context.Context, list []serve.Endpoint, query tallyQuery, got func(serve.Endpoint, tallyReply)) <-chan tallyReply {
 	all := make(chan tallyReply, len(list))
 	body, _ := json.Marshal(query) // it holds only numbers
 	for _, peer := range list {
 		go func() {
-			reply := p.call(ctx, peer, body)
-			got(reply)
+			reply := p.call(context.WithoutCancel(ctx), peer, body)
+			got(peer, reply)
 			all <- reply
 		}()
 	}
@@ -89,7 +89,7 @@ func (p peers) ask(ctx context.Context, list []serve.Endpoint, query tallyQuery,
 }
 
 func (p peers) call(ctx context.Context, peer serve.Endpoint, query []byte) (reply tallyReply) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	resp, err := serve.Call(ctx, p.client, http.MethodPost, peer.URL(tallyPath), query)
 	if err != nil {

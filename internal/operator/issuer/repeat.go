@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -113,7 +114,7 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 // askBriefly sends every peer a query, and passes on the replies that come within surveyWait.
 func (p peers) askBriefly(ctx context.Context, query tallyQuery, got func(tallyReply)) {
 	list := p.list()
-	replies, limit := p.ask(ctx, list, query, func(tallyReply) {}), time.After(surveyWait)
+	replies, limit := p.ask(ctx, list, query, func(serve.Endpoint, tallyReply) {}), time.After(surveyWait)
 	for range list {
 		select {
 		case reply := <-replies:
@@ -137,7 +138,7 @@ func (s *server) announceEnd(ctx context.Context, t *tally, signed int) {
 	query := t.query()
 	query.SignedByAll = uint32(signed)
 	s.quota.report(query)
-	s.peers.ask(ctx, s.peers.list(), query, func(tallyReply) {})
+	s.peers.ask(ctx, s.peers.list(), query, func(serve.Endpoint, tallyReply) {})
 }
 
 // fits reports whether granted can be what was signed of an order.

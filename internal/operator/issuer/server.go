@@ -46,15 +46,16 @@ type keySource interface {
 }
 
 type server struct {
-	env      serve.Env
-	accounts *account.Verifier
-	keys     keySource
-	quota    *quota
-	peers    peers
-	workers  *workers
-	requests *prometheus.CounterVec
-	refusals *prometheus.CounterVec
-	issued   prometheus.Counter
+	env        serve.Env
+	accounts   *account.Verifier
+	keys       keySource
+	quota      *quota
+	peers      peers
+	unanswered unanswered
+	workers    *workers
+	requests   *prometheus.CounterVec
+	refusals   *prometheus.CounterVec
+	issued     prometheus.Counter
 }
 
 func newServer(env serve.Env, source keySource, accounts *account.Verifier, q *quota, p peers) *server {

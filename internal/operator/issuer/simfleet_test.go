@@ -115,6 +115,7 @@ func (f *simFleet) makeIssuer(s *simServer) {
 		defer keeping.Wait()
 		keeping.Go(func() { q.keepSpares(ctx, files, env.Log) })
 		issuer := newServer(env, f.fixture, f.accounts, q, peers{client, func() []serve.Endpoint { return others }})
+		keeping.Go(func() { issuer.repeatQueries(ctx) })
 		s.set(issuer)
 		defer s.set(nil)
 		must(0, serve.HTTP(ctx, s.Addr, id.ServerConfig(), http.HandlerFunc(issuer.serveTally)))
