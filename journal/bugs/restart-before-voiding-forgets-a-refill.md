@@ -14,3 +14,5 @@ The flag is set and cleared at the same moments as before, so a restart only no 
 
 **What is left.** If b's own requests do not reach a during a's refill, b never learns of it, and nothing is voided. `sim.TestKnownIssueAnOldDiskThatMissedAPeersRefillVoidsNothing` shows that.
 To end it, a's requests would have to say that a is damaged, which changes the replicas' protocol. That was not tried.
+
+A downgrade to `dd575e06` while the void is pending drops it. That program opens the disk and refills it, and in an independent test, by a model, 100 of 100 tokens were then accepted twice.

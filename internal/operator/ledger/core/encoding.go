@@ -177,7 +177,7 @@ func (c *Commit) Append(b []byte) []byte {
 		for _, p := range s.Copied[:s.Shape.Replicas()] {
 			b = p.append(b)
 		}
-		b = s.appendSources(b)
+		b = s.appendAccusation(s.appendSources(b))
 	}
 	return appendBatches(b, c.Batches)
 }
@@ -194,6 +194,7 @@ func (c *Commit) Parse(data []byte) error {
 			c.State.Copied[i] = d.position()
 		}
 		d.sources(c.State)
+		d.accusation(c.State)
 	}
 	c.Batches = d.batches(c.Batches[:0])
 	return d.end("commit")

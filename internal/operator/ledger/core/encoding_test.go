@@ -87,7 +87,8 @@ func FuzzReply(f *testing.F) {
 }
 
 func FuzzCommit(f *testing.F) {
-	fuzz(f, &Commit{&State{someFacts, true, [MaxReplicas]Position{1: {1, 2, 3}}, [MaxReplicas]Source{2: {4, 5, 6}}}, 4, someBatches})
+	accusation := Accusation{[MaxReplicas]Sighting{1: {7, 8, 9, 10}}, 2}
+	fuzz(f, &Commit{&State{someFacts, true, [MaxReplicas]Position{1: {1, 2, 3}}, [MaxReplicas]Source{2: {4, 5, 6}}, accusation}, 4, someBatches})
 }
 
 func TestUnknownVersion(t *testing.T) {

@@ -49,9 +49,6 @@ type Replica struct {
 	sawDamage uint8
 	// inherited is what earlier runs stored in sawRefills.
 	inherited Source
-	// accusing has the sightings of the spender that showed this disk to be old. oldPeers has bit i set if they show the same of peer i.
-	accusing [MaxReplicas]Sighting
-	oldPeers uint8
 	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.
 	wouldVoidBelow uint32
 	// heldKeys and loggedKeys have the check value of each digest key, by ID: of the replica's own, and as the log gives it.

@@ -76,7 +76,7 @@ func (r *Replica) Show(seen Showing) (recalled bool) {
 	}
 	r.state.Damaged, r.dirty = true, true
 	if recalled || r.startedTogetherSince(seen) {
-		r.accusing = seen.Shard
+		r.state.Accusation.Seen = seen.Shard
 		r.noteOldPeers()
 	}
 	if recalled {

@@ -109,22 +109,28 @@ func (r *Replica) sawPast(peer int, source Source, s Sighting) bool {
 	return s.Mark > source.Mark && s.Run != source.Run && s.Run != r.runs[peer] && !slices.Contains(r.ended, s.Run)
 }
 
+// An Accusation is what the spender that showed this disk to be old knew of the peers.
+type Accusation struct {
+	// Seen has its sightings. OldPeers has bit i set once they have shown that peer i went back too.
+	Seen     [MaxReplicas]Sighting
+	OldPeers uint64
+}
+
 // noteOldPeers judges this run's copies by the spender that showed its disk to be old. A peer that went back too counts as damaged,
 // whatever it says. That spender may not reach it until it has counted new ballots of this replica, and then it can no longer show the loss.
 func (r *Replica) noteOldPeers() {
-	for i, s := range r.accusing {
+	a := &r.state.Accusation
+	for i, s := range a.Seen {
 		p := &r.peers[i]
 		// One of five can restart unknown to this replica, so only its number shows that a run came before the copy.
 		earlier := r.config.Shape == Three || s.Number != 0 && s.Number <= p.number
 		if earlier && s.Run != 0 && p.source.By != 0 && r.sawPast(i, p.source, s) {
-			r.oldPeers |= 1 << i
+			raise(r, &a.OldPeers, a.OldPeers|1<<i)
 		}
-		if r.oldPeers&(1<<i) != 0 {
+		if a.OldPeers&(1<<i) != 0 {
 			p.health = Damaged
 		}
 	}
 }
 
-func (r *Replica) forgetOldPeers() {
-	r.accusing, r.oldPeers = [MaxReplicas]Sighting{}, 0
-}
+func (r *Replica) forgetOldPeers() { r.state.Accusation = Accusation{} }

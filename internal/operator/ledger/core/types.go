@@ -126,6 +126,8 @@ type State struct {
 	Copied [MaxReplicas]Position
 	// Sources too is stored after the digests that it speaks of.
 	Sources [MaxReplicas]Source
+	// Accusation is stored with the damage, since the spender may never show it again. It lasts until the replica votes or the shard voids.
+	Accusation Accusation
 }
 
 // A Batch is digests of one epoch.

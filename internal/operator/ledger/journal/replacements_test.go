@@ -21,6 +21,13 @@ func TestAStateWithSourcesStaysReadable(t *testing.T) {
 	staysReadable(t, "testdata/v1-sources", want)
 }
 
+func TestAStateWithAnAccusationStaysReadable(t *testing.T) {
+	want := sample
+	want.Numbers = [core.MaxReplicas]core.RunNumber{7, 8, 9}
+	want.Accusation.Seen[2], want.Accusation.OldPeers = core.Sighting{Run: 11, Mark: 12, Replacement: 13, Number: 6}, 1<<2
+	staysReadable(t, "testdata/v1-accusation", want)
+}
+
 func staysReadable(t *testing.T, fixture string, want core.State) {
 	fresh, stored := cmp.Or(*write, t.TempDir()), t.TempDir()
 	j, _, _ := open(t, fresh)
