@@ -35,7 +35,8 @@ which is after the message is doubted and before the part is. So a call could fa
 1. The call needed a token of the new region. Issuers that are out of reach were never put down to the phone, since a relay had answered, however long ago. The call then asked only issuers. Any offline phone with an empty wallet and a recent view did the same.
 2. A call is not offline while a request is open. The probe had left a TCP connection to the new region, and a request on it never fails for want of a route: the kernel keeps its bytes.
 
-**Fix.** After no issuer has replied, the question needs a new view, so the relays decide. And a silent request no longer holds the call once new connections fail with `ENETUNREACH`.
+**Fix.** After no issuer has replied, the question needs a new view, so the relays decide. And a silent request no longer holds the call once a new connection to its own server fails with `ENETUNREACH`.
+At first any server's would do. An independent test, by a model, then had 32 of 32 calls say `offline` while the only relay in reach paused for 6 s. `TestAPausedRelayIsAwaitedWhileThereIsNoRouteToOthers` shows that. A call must now come round to the silent relay again, which takes longer among many.
 
 **Cost.** While a region's issuers are out of reach, each round of tries costs a question one request for a view.
 

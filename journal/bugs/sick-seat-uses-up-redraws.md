@@ -11,13 +11,15 @@ A fourth meeting fails the question. With one seat in nine that is about one run
 - A phone kept its last redraw when a seat's engine failed, as it does when a seat is busy. It asked the same seat again, took the second failure for the question's fault, and gave up.
 
 **Fix.** The 10 s also count from a failed test. The server must still have done no useful work for `first_token`, since a sound one may pause so long for a photo. And the last redraw may leave a failing engine, as it may a dead seat.
+At first that held for retries too. An independent test, by a model, emptied a budget by asking four times a question that every engine fails, and another chat then could not leave its dead node. A retry now keeps the last redraw.
 
 Either alone would have left about one run in fifty failing, by the same calculation. With both, the span was 17 to 18 s in three runs, and a phone must meet the seat five times in it.
 
 **What stays.** That can still happen, in about one run in a thousand: four redraws are all that a phone has. llama.cpp reports the prompts that it reads as work, so there the seat can stay for `first_token` after the last of them.
 
-**Cost.** Where every engine fails, a device can now spend its last redraw too. Questions that slow a whole server take its seat out up to 10 s sooner.
+**Cost.** Where every engine fails, a new question can spend a device's last redraw. A chat whose node then dies waits ten minutes.
+A server that is slow for 15 to 25 s now leaves the draw for a few seconds, where it stayed before. That test saw it with three pauses of 7 s, two of 12 s and a crawl of 20 s, and not with one pause of 14 s or two of 7 s.
 
-**Tests.** `model.TestANodeThatTurnsQuestionsAwayLeavesTheDrawInTenSeconds` and `scenario.TestTheLastRedrawLeavesASeatWhoseEngineFails` failed before. `model.TestAPauseWithinFirstTokenTakesNoSeatOut` fails if the condition on `first_token` is left out. The incident's test is unchanged.
+**Tests.** `model.TestANodeThatTurnsQuestionsAwayLeavesTheDrawInTenSeconds` and `scenario.TestTheLastRedrawLeavesASeatWhoseEngineFails` failed before, and `scenario.TestAQuestionThatBreaksEveryEngineLeavesARedrawHoweverOftenItIsAsked` with the first form. `model.TestAPauseWithinFirstTokenTakesNoSeatOut` fails if the condition on `first_token` is left out. The incident's test is unchanged.
 
 **A wrong guess.** The first form of that last test passed without the condition: a test fails only when its pause ends, so it takes two pauses.

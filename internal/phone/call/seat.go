@@ -256,7 +256,7 @@ func (c *Call) hold(seating draw.Seating, kind DrawKind) {
 	c.seat.draws++
 	c.notify(Draw{Kind: kind, Seat: seating.Seat, LiveSeats: int(seating.Live)})
 
-	s := question.Seating{Later: first && seating.Continues, Ahead: kind == Ahead}
+	s := question.Seating{Later: first && seating.Continues, Retry: seating.Kind == draw.Retry, Ahead: kind == Ahead}
 	var work *preparation
 	if first {
 		c.seat.named = kind != Free && kind != Ahead

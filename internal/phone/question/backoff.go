@@ -49,7 +49,6 @@ type backOff struct {
 	slept     time.Duration // how long the app has been suspended since then, up to its linger
 	lasting   time.Time     // when the present run of lasting faults began, or zero
 	lastingAs Cause         // that of the last of them
-	noRoute   bool          // as in the last of them
 
 	resets       []*request // those whose connections were reset
 	slowestReset time.Duration
@@ -64,7 +63,7 @@ func (b *backOff) count(now time.Time, fault Fault) {
 	case b.lasting.IsZero():
 		b.lasting = now
 	}
-	b.lastingAs, b.noRoute = fault.Cause, fault.NoRoute
+	b.lastingAs = fault.Cause
 }
 
 // disprove ends a run of lasting faults, if its cause is one that a request has just shown not to last.
@@ -187,8 +186,8 @@ func (m *Machine) Limit() time.Time {
 func (m *Machine) limit() time.Time {
 	b, limit := &m.backOff, m.Limit()
 	short := m.call.Deadline.IsZero() && !m.seat.held || m.reason.Cause == Untrusted
-	// The phone is not known to be offline while a request has yet to fail. But with no route, one on a kept TCP connection only goes silent.
-	pending := slices.ContainsFunc(m.requests.open, func(r *request) bool { return !r.doubted || !b.noRoute })
+	// The phone is not known to be offline while a request has yet to fail. But with no route to its server, one on a kept TCP connection only goes silent.
+	pending := slices.ContainsFunc(m.requests.open, func(r *request) bool { return !r.doubted || !r.noRoute })
 	short = short && (b.lastingAs != Offline || !pending)
 	if end := b.lasting.Add(shortPatience); short && !b.lasting.IsZero() && end.Before(limit) {
 		return end

@@ -80,6 +80,9 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		// A relay that resets TCP connections can read a priority only over QUIC.
 		m.requests.transports.fail(r)
 	}
+	for _, other := range m.requests.open {
+		other.noRoute = other.noRoute || fault.NoRoute && other.relay == r.relay
+	}
 	if fault.Spent && m.seat.sealed {
 		m.token = consumed
 	}
@@ -362,7 +365,11 @@ func (m *Machine) failEngine(fault Fault) {
 	if m.moves.engineFailures > 1 {
 		m.giveUp()
 	}
-	m.leave(0)
+	if m.seat.retry { // It may be such a question, which must not empty the budget.
+		m.leave(1)
+	} else {
+		m.leave(0)
+	}
 }
 
 // failPart sends a part again if an envelope counts on it. Otherwise it is dropped, and the next seal decides how the body goes.

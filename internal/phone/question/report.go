@@ -9,8 +9,8 @@ import (
 
 // A Seating describes the seat that a question has come to hold.
 type Seating struct {
-	// Later says that the seat is that of the question's conversation.
-	Later bool
+	// Later says that the seat is that of the question's conversation, and Retry that the app has asked the question before.
+	Later, Retry bool
 	// Ahead says that it was drawn from an old view, so a new one must have the chance to veto it.
 	Ahead bool
 	// Bundle is the seat's, if the device has kept one for this conversation or this prepared draw.
@@ -46,7 +46,7 @@ func (m *Machine) Seated(s Seating) {
 	if m.ahead = s.Ahead; !s.Ahead {
 		m.room = granted
 	}
-	m.seat = seat{bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
+	m.seat = seat{retry: s.Retry, bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
 	m.seat.history.sizes = s.History
 }
 

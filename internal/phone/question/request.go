@@ -39,6 +39,7 @@ type request struct {
 	acknowledged bool      // its server has given a sign
 	signs        int
 	doubted      bool
+	noRoute      bool // a later request to its server found none
 	excused      bool // its last silence was put down to its part, and counted as no miss
 	arrived      int  // bytes since its last chunk, or its start
 	badView      bool

@@ -136,6 +136,26 @@ func TestAPausedRelayIsAwaitedWhileOthersRefuse(t *testing.T) {
 	})
 }
 
+func TestAPausedRelayIsAwaitedWhileThereIsNoRouteToOthers(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		withRelays(p, f, 9)
+		c := p.chat()
+		c.mustSay("one")
+		var routable atomic.Pointer[string]
+		back := time.Now().Add(20 * time.Second)
+		p.intercept(func(req *http.Request) (*http.Response, error) {
+			if routable.CompareAndSwap(nil, &req.URL.Host); req.URL.Host != *routable.Load() {
+				return nil, errNoRoute
+			}
+			time.Sleep(time.Until(back))
+			return nil, nil
+		})
+		if took, err := c.sayWithoutDeadline("two"); err != nil {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}
+
 // journal/bugs/moved-call-gives-up.md says why this is left.
 func TestKnownIssueAKeptConnectionHidesThatNoNameCanBeLookedUp(t *testing.T) {
 	simulateChats(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {

@@ -235,6 +235,21 @@ func TestTheLastRedrawLeavesASeatWhoseEngineFails(t *testing.T) {
 	})
 }
 
+func TestAQuestionThatBreaksEveryEngineLeavesARedrawHoweverOftenItIsAsked(t *testing.T) {
+	simulate(t, func(_ *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.opts.MaxAttempts = 0
+		p.restart()
+		f.Engine = func(_ context.Context, q *fabrictest.Question, _ fabrictest.Writer) error {
+			q.Reply.Status = http.StatusInternalServerError
+			return nil
+		}
+		for range 6 {
+			p.fail("q", blindlot.Unavailable)
+		}
+		p.wantRedraws(3)
+	})
+}
+
 func TestEmptyBudgetKeepsTryingItsSeat(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.emptyBudget()
