@@ -118,7 +118,9 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 	if !r.admit(from, reply.Machine) {
 		return Rest
 	}
-	r.together = r.together || !r.voting && reply.Health != Sound
+	if reply.Health != Sound {
+		r.noteStartingPeer()
+	}
 	if reply.Health == Damaged {
 		r.noteDamage(from, reply.Run)
 	}
@@ -315,9 +317,10 @@ func (r *Replica) startVoting() {
 	}
 	r.state.Damaged, r.voting, r.ended = false, true, nil
 	r.forgetOldPeers()
-	if r.together {
+	if r.together || *r.lastTogether() == unfinished {
 		*r.lastTogether() = r.number
 	}
+	r.heedsBefore = *r.lastTogether()
 	for i := range r.peers {
 		if p := &r.peers[i]; !p.copied {
 			*p = peer{challenge: p.challenge, skipped: true}

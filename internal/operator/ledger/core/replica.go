@@ -45,6 +45,8 @@ type Replica struct {
 	known, shown Mark
 	// together says that a peer was starting when this run was. recalled holds from Show until Rejoin.
 	together, recalled bool
+	// heedsBefore is lastTogether without this run's own start, until that ends.
+	heedsBefore RunNumber
 	// sawDamage has bit i set if peer i was damaged while this run's disk seemed sound.
 	sawDamage uint8
 	// inherited is what earlier runs stored in sawRefills.
@@ -79,7 +81,7 @@ func (r *Replica) Load(e Epoch, set *digestset.Set) { r.sets[e] = set }
 func (r *Replica) Start(s State) {
 	r.state = s
 	r.state.Facts = s.clone()
-	r.known, r.inherited = s.Marks[r.config.Index], *r.sawRefills()
+	r.known, r.inherited, r.heedsBefore = s.Marks[r.config.Index], *r.sawRefills(), *r.lastTogether()
 	r.unused = !s.Damaged && s.Marks[r.config.Index] == 0
 	// Another machine's disk may be a copy, and that machine may have gone on voting out of everybody's sight.
 	r.state.Damaged = s.Damaged || !r.unused && s.Machines[r.config.Index] != r.config.Machine

@@ -88,7 +88,8 @@ func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
 		raise(r, &r.state.Numbers[from], req.Number)
 		switch req.Step {
 		case Hello:
-			p.challenge, r.together = r.random(), r.together || !r.voting
+			p.challenge = r.random()
+			r.noteStartingPeer()
 			reply.Granted, reply.Challenge = true, p.challenge
 		case Announce:
 			if p.challenge != 0 && req.Challenge == p.challenge {

@@ -66,6 +66,17 @@ func (r *Replica) noteRun(peer int, run RunID) {
 // It is stored in the replica's own place among its sources.
 func (r *Replica) lastTogether() *RunNumber { return &r.state.Sources[r.config.Index].By }
 
+// unfinished stands in lastTogether from such a start until a run votes, which then puts its own number there.
+const unfinished = ^RunNumber(0)
+
+// noteStartingPeer takes in that a peer is starting. If this run is too, the peer may copy this disk and vote, whether or not this run lives to vote.
+func (r *Replica) noteStartingPeer() {
+	if !r.voting {
+		r.together = true
+		raise(r, r.lastTogether(), unfinished)
+	}
+}
+
 // sawRefills shares that place. Its Mark has the bits of sawDamage for all runs since this disk was last refilled or the shard voided.
 // If any is set, its Run is the latest run that set one or voted.
 func (r *Replica) sawRefills() *Source { return &r.state.Sources[r.config.Index] }
@@ -86,7 +97,7 @@ func (r *Replica) refilledAPeerSince(seen Showing) bool {
 
 // startedTogetherSince reports whether such a start followed the run that the spender saw. Only then can two old disks have copied each other.
 // A spender of the last release shows no number, so its run may have been before any.
-func (r *Replica) startedTogetherSince(seen Showing) bool { return seen.Number < *r.lastTogether() }
+func (r *Replica) startedTogetherSince(seen Showing) bool { return seen.Number < r.heedsBefore }
 
 // madeGood reports whether the replica has copied a quorum of peers since the run that the spender saw, and the spender knows
 // of nothing that those had lost by then. The replica then lacks nothing, however far that run came.

@@ -89,3 +89,38 @@ func TestSchedulesOfFiveWithAnOldDiskThatCrashesBeforeItRefills(t *testing.T) {
 		}
 	}
 }
+
+// Two old disks start together. Replica 1 votes, but replica 0 crashes first, and so its next start is alone. The spender reaches it while it votes or starts,
+// and has counted its new ballots by the time that it reaches replica 1.
+func TestSchedulesWithAnOldDiskThatCrashesBeforeItEndsAJointStart(t *testing.T) {
+	for seed := range uint64(8) {
+		w := inService(t, seed)
+		w.twoDamaged, w.doubtful = true, never
+		a, b := w.machines[0], w.machines[1]
+		away := w.goBackUnseen(seed&1 != 0, a, b)
+		w.cutUntil[0][2] = never
+		a.start()
+		w.vote(b)
+		w.pass(1000, func() {})
+		a.kill()
+		w.cutUntil[0][2] = 0
+		a.start()
+		if seed&2 != 0 {
+			w.vote(a)
+			w.pass(400, func() {})
+		}
+		if seed&4 != 0 {
+			w.restartInTurn(a)
+		}
+		a.process.show(away)
+		w.pass(4000, func() {})
+		w.pass(5, func() { w.spend(w.newSpend(core.Tokens), 2) })
+		w.pass(400, func() {})
+		away[0] = w.seen[0]
+		b.process.show(away)
+		w.pass(4000, func() {})
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Errorf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
+}

@@ -58,6 +58,7 @@ var weakenings = []struct{ name, file, old, new, want string }{
 	{"a restart forgets that a peer refilled from an old disk", "core/replica.go", "r.state = s\n", "r.state = s\nr.sawRefills().Mark &^= 1 << r.config.Index\n", twice},
 	{"a restart forgets an old peer", "core/replica.go", "r.state = s\n", "r.state = s\nr.state.Accusation.OldPeers = 0\n", twice},
 	{"a restart forgets what a spender saw of the peers", "core/replica.go", "r.state = s\n", "r.state = s\nclear(r.state.Accusation.Seen[:])\n", twice},
+	{"a crash forgets a joint start", "core/sources.go", "raise(r, r.lastTogether(), unfinished)", "", twice},
 	{"a refill before the loss counts as damage", "core/sources.go", "seen.Run != r.inherited.Run", "true", falseAlarm},
 	{"a later run of one of five passes for a lost one", "core/sources.go", "s.Number <= p.number", "true", falseAlarm},
 	{"marks from before a peer's voiding are damage", "core/catchup.go", "r.known = max(r.known, r.leastMark())", "", falseAlarm},
