@@ -23,7 +23,7 @@ type llamaDialect struct {
 	// thoughts is nil if the server parts no reasoning from an answer, and calls if only the server can read the model's calls.
 	thoughts *thoughtMarks
 	calls    *callForm
-	// blindToCalls says that the template writes no call, so that the server has no form to read one by either.
+	// blindToCalls says that the server has no form to read a call by either.
 	blindToCalls bool
 	// bound is set if the node knows all that stands around the reasoning, and verbatim if the model also puts no marks around an answer.
 	bound, verbatim *verbatim

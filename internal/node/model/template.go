@@ -25,6 +25,7 @@ type template struct {
 const (
 	hello           = `{"role":"user","content":"a"}`
 	noArguments     = `{"type":"object","properties":{}}`
+	brokenArguments = `{"type":"object","properties":{"a":{"$ref":"#/none"}}}`
 	chatOfTools     = `{"messages":[` + hello + `],"tools":[{"type":"function","function":{"name":"%s","description":"a","parameters":` + noArguments + `}}]}`
 	upToCall        = `{"messages":[` + hello + `,{"role":"assistant","content":"","tool_calls":[{"id":"call00001","type":"function","function":{"name":"%s","arguments":"{}"}}]},`
 	oneTool         = `],"tools":[{"type":"function","function":{"name":"f","description":"a","parameters":` + noArguments + `}}]}`

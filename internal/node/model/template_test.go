@@ -52,11 +52,14 @@ func TestOnlyPlainChatsThatTheTemplateShowsWholeNeedNoOutline(t *testing.T) {
 	}
 }
 
-func TestLlamaIsOfferedNoToolsUnderATemplateThatCannotWriteACall(t *testing.T) {
+func TestLlamaIsOfferedNoToolsWhoseCallsItCannotRead(t *testing.T) {
 	tools := `"max_tokens":1,"tools":[{"type":"function","function":{"name":"f"}}]`
 	for template, want := range map[string]error{
 		templateWith("", ""): problem.Rejected,
 		templateWith(`{{ raise_exception("no calls") }}`, ""): problem.Rejected,
+		// The server knows LFM2's and LFM2.5's templates by these words, and has parsers of its own for them.
+		"List of tools: <|tool_list_start|>[<|tool_list_end|>" + templateWith("", ""): nil,
+		"List of tools: [" + templateWith("", ""):                                     nil,
 		// The server alone reads this form, which serves for one turn.
 		templateWith(callWithID, `{{ raise_exception("no results") if messages[-1].role == "tool" }}`): nil,
 	} {
