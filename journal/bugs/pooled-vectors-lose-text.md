@@ -10,4 +10,6 @@
 
 **Cost.** Such a server embeds no texts side by side. That includes hybrid models, and files that name pooling by the last token, which were right before. The latter get their speed back with `--pooling last`. Encoders lose nothing.
 
+**Open: each text may wait for a chat.** The server embeds only between chats, and now has one text waiting where it had 32. Beside two chatting phones, a second independent test, by a model, saw 32 texts take 15 chats instead of 2. Beside long chats they ended only when those stopped. The vectors are right, but each text renews `stall`, and the request holds one of the node's slots meanwhile. Keeping chats out during a piece, as `cacheGuard` does, would shorten the wait. It would also make these requests `busy` under steady chats, and was too large a change to test well. See `model.TestKnownIssueTextsThatAreKeptApartEachWaitForAChat`.
+
 **Tests.** `model.TestLlamaGivesATextOneVectorWhateverIsEmbeddedBesideIt` and `TestADecoderThatMayPoolAWholeTextGetsOneAtATime`.

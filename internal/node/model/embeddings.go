@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -48,9 +49,9 @@ func (e *Engine) keepTextsApart(ctx context.Context, config *launch.Model) error
 	if !embeds(config.Args) && !e.tester.serves[vectorMedium] || e.spare.slots == 1 || config.Option("--pooling") == "last" {
 		return nil
 	}
-	if err := e.server.overwriteSlot(ctx, 0); declined(err) {
-		return nil // an encoder, which reads each text whole
-	} else if err != nil {
+	if err := e.server.overwriteSlot(ctx, 0); errors.Is(err, errEncoder) {
+		return nil // which reads each text whole
+	} else if err != nil && !declined(err) {
 		return err
 	}
 	e.server.textTurn = make(chan struct{}, 1)

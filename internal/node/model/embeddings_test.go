@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -92,17 +93,69 @@ func TestLlamaGivesATextOneVectorWhateverIsEmbeddedBesideIt(t *testing.T) {
 	}
 }
 
+const encodersWords = "the current context does not logits computation. skipping"
+
+func TestOnlyAnEncodersOwnWordsSpareItTheGuard(t *testing.T) {
+	for words, want := range map[string]error{encodersWords: nil, "Failed to parse input": faultError} {
+		simulate(t, func(t *testing.T, s *standIn) {
+			s.answer = func(w http.ResponseWriter, r *http.Request, _ string) {
+				if r.URL.Path == "/tokenize" {
+					w.Write([]byte(`{"tokens":[1,2]}`))
+					return
+				}
+				http.Error(w, words, http.StatusInternalServerError)
+			}
+			if g, err := guardLlama(t.Context(), &s.server, []string{"--embeddings"}, 4); g != nil || !errors.Is(err, want) {
+				t.Errorf("after %q, got the guard %v and %v, want %v", words, g, err, want)
+			}
+			if rewinds, _ := s.server.rewinds(t.Context()); rewinds != (want == nil) {
+				t.Errorf("after %q, the server passes for one that rewinds: %v", words, rewinds)
+			}
+		})
+	}
+}
+
+func TestLlamaIsGuardedThoughItsModelWantsToWriteAStrayByte(t *testing.T) {
+	s := speakerOf(t, templateWith(jsonCall, ""), nil, "--embeddings", "--pooling", "last")
+	ctx := context.WithValue(t.Context(), biasKey{}, map[int]int{3 + 0x80: 100}) // The bytes follow three control tokens.
+	if g, err := guardLlama(ctx, &s.server, []string{"--embeddings"}, 1); g == nil || err != nil {
+		t.Errorf("got the guard %v and %v", g, err)
+	}
+}
+
+// The stand-in does as llama.cpp was seen to beside steady chats: it embeds what it has when one of them ends.
+func TestKnownIssueTextsThatAreKeptApartEachWaitForAChat(t *testing.T) {
+	const chatTime = 10 * time.Second
+	var took time.Duration
+	simulate(t, func(t *testing.T, s *standIn) {
+		s.embeds()
+		embed := s.answer
+		s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
+			time.Sleep(chatTime)
+			embed(w, r, body)
+		}
+		s.server.textTurn = make(chan struct{}, 1)
+		began := time.Now()
+		if _, err := put(t, s.Engine, chat.EmbeddingsPath, `{"input":["1"`+strings.Repeat(`,"1"`, pieceTexts-1)+`]}`); err != nil {
+			t.Fatal(err)
+		}
+		took = time.Since(began)
+	})
+	known.Issue(t, took >= pieceTexts*chatTime, "%d texts took %v beside chats of %v", pieceTexts, took, chatTime)
+}
+
 func TestADecoderThatMayPoolAWholeTextGetsOneAtATime(t *testing.T) {
 	for _, c := range []struct {
 		pooling     []string
 		slots, most int
-		encoder     bool
+		refusal     string // of a completion
 	}{
 		{pooling: []string{"--pooling", "mean"}, slots: 4, most: 1},
 		{slots: 4, most: 1}, // The model's file names the pooling.
 		{pooling: []string{"--pooling", "last"}, slots: 4, most: 6},
 		{pooling: []string{"--pooling", "mean"}, slots: 1, most: 6},
-		{pooling: []string{"--pooling", "mean"}, slots: 4, most: 6, encoder: true},
+		{pooling: []string{"--pooling", "mean"}, slots: 4, most: 6, refusal: encodersWords},
+		{pooling: []string{"--pooling", "mean"}, slots: 4, most: 1, refusal: "Failed to parse input"},
 	} {
 		simulate(t, func(t *testing.T, s *standIn) {
 			s.embeds()
@@ -117,8 +170,9 @@ func TestADecoderThatMayPoolAWholeTextGetsOneAtATime(t *testing.T) {
 			s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
 				var request struct{ Input []string }
 				json.Unmarshal([]byte(body), &request)
-				if r.URL.Path != chat.EmbeddingsPath && c.encoder {
-					w.WriteHeader(http.StatusInternalServerError)
+				if r.URL.Path != chat.EmbeddingsPath && c.refusal != "" {
+					http.Error(w, c.refusal, http.StatusInternalServerError)
+					return
 				}
 				count(len(request.Input))
 				defer count(-len(request.Input))

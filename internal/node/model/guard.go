@@ -51,7 +51,7 @@ func guardLlama(ctx context.Context, s *server, args []string, slots int) (*cach
 		return nil, cmp.Or(err, errRecurrentEmbeds)
 	}
 	g := &cacheGuard{server: s, serverSlots: slots, turn: make(chan struct{}, 1)}
-	if err := g.overwrite(ctx); declined(err) {
+	if err := g.overwrite(ctx); errors.Is(err, errEncoder) {
 		return nil, nil // an encoder, which cannot go on from a prompt and so keeps none
 	} else if err != nil {
 		return nil, err

@@ -60,6 +60,9 @@ func refusal(status int, said []byte) error {
 		otherwise = refusedForField(status, said)
 	case http.StatusInternalServerError: // which llama.cpp says of some faults of a request
 		otherwise = faultError
+		if bytes.Contains(said, []byte("the current context does not logits computation")) {
+			otherwise = errEncoder
+		}
 	case http.StatusNotImplemented:
 		return refusedAs("the model does not serve this kind of request")
 	case http.StatusTooManyRequests:

@@ -28,11 +28,11 @@ func (s *server) rewinds(ctx context.Context) (bool, error) {
 			} `json:"timings"`
 		}
 		if prompt := append(slices.Repeat(words[:1], before), words[len(words)-1]); err == nil {
-			err = s.fetch(ctx, "/completion", chat.Encode(map[string]any{"prompt": prompt, "n_predict": 0, "cache_prompt": true, "id_slot": 0}, 0), &answer)
+			err = s.fetch(ctx, "/completion", chat.Encode(map[string]any{"prompt": prompt, "n_predict": 0, "grammar": oneLetter, "cache_prompt": true, "id_slot": 0}, 0), &answer)
 		}
 		return answer.Timings.Cached
 	}
-	if err = s.overwriteSlot(ctx, 0); declined(err) {
+	if err = s.overwriteSlot(ctx, 0); errors.Is(err, errEncoder) {
 		return true, nil
 	}
 	for length := 20; length <= 1280 && err == nil; length *= 4 {

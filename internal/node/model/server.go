@@ -42,6 +42,9 @@ func (f serverFault) Error() string { return string(f) }
 // errUnparsed is llama.cpp's error for what its model wrote, such as a byte that is not UTF-8. The model may write that on any node.
 var errUnparsed = fmt.Errorf("%w: it cannot read what its model wrote", faultError)
 
+// errEncoder is llama.cpp's error for a completion by a model that keeps no prompt and writes no token.
+var errEncoder = fmt.Errorf("%w: its model only embeds", faultError)
+
 const (
 	maxEvent = 1 << 20
 	// maxWhole bounds an answer that the node must hold until it is whole.

@@ -317,7 +317,10 @@ func (s *server) countSlots(ctx context.Context) (int, error) {
 	return props.Slots, nil
 }
 
+// oneLetter is a grammar for a prompt that is only to be read. llama.cpp samples a token all the same, and fails if that is not UTF-8.
+const oneLetter = "root ::= [a-z]"
+
 // overwriteSlot replaces the prompt in one of llama.cpp's slots. It waits if that is still at work.
 func (s *server) overwriteSlot(ctx context.Context, slot int) error {
-	return s.fetch(ctx, "/completion", fmt.Appendf(nil, `{"prompt":".","n_predict":0,"cache_prompt":false,"id_slot":%d}`, slot), new(struct{}))
+	return s.fetch(ctx, "/completion", fmt.Appendf(nil, `{"prompt":".","n_predict":0,"grammar":%q,"cache_prompt":false,"id_slot":%d}`, oneLetter, slot), new(struct{}))
 }
