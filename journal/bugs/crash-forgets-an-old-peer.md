@@ -15,6 +15,7 @@ The sightings alone do not do either, since the peer's mark may have passed its 
 
 **Cost,** by reading. A crash no longer drops a needless void that was under way, nor ends the wait of one of five for three peers that the spender has not shown to be old.
 The accusation has no age. A replica that stays down with it until the lost epoch has closed, or whose disk goes back to a snapshot from those moments, voids the current epoch once, unless the shard has voided since.
+`sim.TestKnownIssueAReplicaThatWentDownBeforeItVoidedVoidsALaterEpoch` shows the first.
 
 **Test.** `sim.TestSchedulesWithAnOldDiskThatCrashesBeforeItVoids` and `sim.TestSchedulesOfFiveWithAnOldDiskThatCrashesBeforeItRefills` accepted a token twice at every seed.
 The first also checks that later restarts void no second epoch. The simulation has two more weakened rules, one for each half, and the journal one more sample.

@@ -193,7 +193,7 @@ func (p *peer) trail(reply *Reply, lag int) Progress {
 func (r *Replica) merge(f Facts) {
 	r.Follow(f.Floors, f.Open)
 	if raise(r, &r.state.VoidBelow, f.VoidBelow) {
-		r.forgetOldPeers() // what they lost is void
+		r.forgetVoided()
 		r.forgetRefills()
 		if r.voting {
 			r.known = max(r.known, r.leastMark())
@@ -316,7 +316,7 @@ func (r *Replica) startVoting() {
 		saw.Run = r.Run()
 	}
 	r.state.Damaged, r.voting, r.ended = false, true, nil
-	r.forgetOldPeers()
+	r.state.Accusation = Accusation{}
 	if r.together || *r.lastTogether() == unfinished {
 		*r.lastTogether() = r.number
 	}

@@ -75,10 +75,7 @@ func (r *Replica) Show(seen Showing) (recalled bool) {
 		r.sawRefills().Mark |= 1 << r.config.Index
 	}
 	r.state.Damaged, r.dirty = true, true
-	if recalled || r.startedTogetherSince(seen) {
-		r.state.Accusation.Seen = seen.Shard
-		r.noteOldPeers()
-	}
+	r.accuse(seen.Shard)
 	if recalled {
 		r.voting, r.recalled = false, true
 		for i := range r.peers {

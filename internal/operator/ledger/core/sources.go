@@ -120,15 +120,28 @@ func (r *Replica) sawPast(peer int, source Source, s Sighting) bool {
 	return s.Mark > source.Mark && s.Run != source.Run && s.Run != r.runs[peer] && !slices.Contains(r.ended, s.Run)
 }
 
-// An Accusation is what the spender that showed this disk to be old knew of the peers.
+// An Accusation is what the spenders that showed this disk to be old knew of the peers.
 type Accusation struct {
-	// Seen has its sightings. OldPeers has bit i set once they have shown that peer i went back too.
+	// Seen has their highest sightings. OldPeers has bit i set once they have shown that peer i went back too.
 	Seen     [MaxReplicas]Sighting
 	OldPeers uint64
 }
 
-// noteOldPeers judges this run's copies by the spender that showed its disk to be old. A peer that went back too counts as damaged,
-// whatever it says. That spender may not reach it until it has counted new ballots of this replica, and then it can no longer show the loss.
+// accuse judges the copies so far by a spender's sightings. For later copies it keeps the highest, since the next spender may know less.
+func (r *Replica) accuse(seen [MaxReplicas]Sighting) {
+	a := &r.state.Accusation
+	before := a.Seen
+	a.Seen = seen
+	r.noteOldPeers()
+	for i, s := range before {
+		if s.Mark > seen[i].Mark {
+			a.Seen[i] = s
+		}
+	}
+}
+
+// noteOldPeers judges this run's copies by the spenders that showed its disk to be old. A peer that went back too counts as damaged,
+// whatever it says. Such a spender may not reach it until it has counted new ballots of this replica, and then it can no longer show the loss.
 func (r *Replica) noteOldPeers() {
 	a := &r.state.Accusation
 	for i, s := range a.Seen {
@@ -144,4 +157,14 @@ func (r *Replica) noteOldPeers() {
 	}
 }
 
-func (r *Replica) forgetOldPeers() { r.state.Accusation = Accusation{} }
+// forgetVoided drops what the spenders saw before the last voiding, since what the peers lost of that is void.
+// A disk that is old or empty may hear of a voiding long after it, so later sightings stay.
+func (r *Replica) forgetVoided() {
+	a := &r.state.Accusation
+	for i, s := range a.Seen {
+		if floor := uint16(s.Mark >> 32); uint32(floor) < r.state.VoidBelow {
+			a.Seen[i] = Sighting{}
+		}
+	}
+	a.OldPeers = 0
+}

@@ -183,18 +183,9 @@ func TestSchedulesWithASpenderThatReachesTwoOldDisksInTurn(t *testing.T) {
 // goBackInTurn has so many disks go back unseen. Each makes that good by starting alone, before the next goes back.
 // The spender that saw them further on returns last.
 func (w *world) goBackInTurn(disks int, meanwhile func()) error {
-	idle, away := func() {}, w.seen
+	away := w.seen
 	for i, m := range w.machines[:disks] {
-		old, others := m.disk.afterPowerLoss(), w.seen
-		for asker := range w.machines {
-			w.cutUntil[asker] = [core.MaxReplicas]int{never, never, never}
-		}
-		w.pass(400, idle)
-		w.pass(40, func() { w.spend(w.newSpend(core.Tokens), w.next(i, 2)) })
-		w.pass(400, idle)
-		m.kill()
-		away[i] = w.seen[i]
-		m.disk, w.seen, w.cutUntil = old, others, [core.MaxReplicas][core.MaxReplicas]int{}
+		away[i] = w.goBackAlone(m)
 		w.restartInTurn(m)
 	}
 	meanwhile()
@@ -203,6 +194,21 @@ func (w *world) goBackInTurn(disks int, meanwhile func()) error {
 	}
 	w.settle()
 	return w.failure
+}
+
+// goBackAlone stops a replica and puts its disk back, unseen by its peers. It returns what one spender saw of it.
+func (w *world) goBackAlone(m *machine) core.Sighting {
+	old, others := m.disk.afterPowerLoss(), w.seen
+	for asker := range w.machines {
+		w.cutUntil[asker] = [core.MaxReplicas]int{never, never, never}
+	}
+	w.pass(400, func() {})
+	w.pass(40, func() { w.spend(w.newSpend(core.Tokens), w.next(m.index, 2)) })
+	w.pass(400, func() {})
+	m.kill()
+	away := w.seen[m.index]
+	m.disk, w.seen, w.cutUntil = old, others, [core.MaxReplicas][core.MaxReplicas]int{}
+	return away
 }
 
 func TestSchedulesWithDisksThatGoBackInTurn(t *testing.T) {
