@@ -18,6 +18,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [archive-waits-for-binary](archive-waits-for-binary.md): The archive's entries waited for a binary
 - [archive-without-head-restores-nothing](archive-without-head-restores-nothing.md): An archive that had lost its `head` file was taken for no archive
 - [attacker-refused-its-view](attacker-refused-its-view.md): The drill's attacker gave up at a relay's first refusal
+- [attacker-stopped-by-refused-handshakes](attacker-stopped-by-refused-handshakes.md): The drill's attacker could not see its targets past a refused handshake
 - [attacker-stopped-by-resets](attacker-stopped-by-resets.md): The drill's attacker could not see its targets past a reset
 - [away-zone-vouches-for-old-disks](away-zone-vouches-for-old-disks.md): A zone that had been away vouched for two old ledger disks
 - [bad-bundle-outlives-good-one](bad-bundle-outlives-good-one.md): A bundle that had been refused ended a question after a good one had come
@@ -62,8 +63,11 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [conditions-double-a-tool](conditions-double-a-tool.md): Each conditional rule doubled a tool
 - [control-tokens-in-text](control-tokens-in-text.md): Users' text was read as the model's control tokens
 - [crash-costs-given-up-batch](crash-costs-given-up-batch.md): An issuer's crash cost the batch of a request that had been given up
+- [crash-forgets-a-joint-start](crash-forgets-a-joint-start.md): A ledger replica that crashed in a joint start forgot that start
+- [crash-forgets-an-old-peer](crash-forgets-an-old-peer.md): A ledger replica that crashed before it had voided forgot that its peer was old too
 - [crash-in-redraw-empties-budget](crash-in-redraw-empties-budget.md): A crash while a redraw was saved cost the others
 - [crash-looks-like-the-users-fault](crash-looks-like-the-users-fault.md): After a crash, released phones no longer said that the question may be sound
+- [crash-loses-peers-credit](crash-loses-peers-credit.md): An issuer's crash also loses its peers' credit
 - [crash-outruns-spare-slots](crash-outruns-spare-slots.md): An issuer's crash still cost failed batches on a slow disk
 - [crash-restarts-neighbour-seats](crash-restarts-neighbour-seats.md): One node's crash restarted its platform's other seats
 - [crashing-nodes-count-as-well](crashing-nodes-count-as-well.md): A rollout gave a false reason for three hours
@@ -163,6 +167,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [grammar-hangs-node](grammar-hangs-node.md): One short grammar ended a node
 - [greetings-and-drafts-confirm-guesses](greetings-and-drafts-confirm-guesses.md): Greetings and drafts confirmed a guess at another user's words
 - [ground-hides-labels](ground-hides-labels.md): The node painted a chart's labels out
+- [grouped-digits-change-numbers](grouped-digits-change-numbers.md): A model whose tokens hold several digits had a call's number changed
 - [guessed-opening-gets-the-secret](guessed-opening-gets-the-secret.md): A stranger at a shared proxy could confirm a guess at a chat's opening
 - [half-a-part-watches-the-node](half-a-part-watches-the-node.md): A relay watches a node with half of an upload
 - [halt-sends-seat-back-twice](halt-sends-seat-back-twice.md): A halt sent a seat back twice, to the release that had failed on it
@@ -290,6 +295,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [moved-seat-skips-chip-check](moved-seat-skips-chip-check.md): A seat that changed pools skipped the check of its chip
 - [moved-seats-never-approved](moved-seats-never-approved.md): A small pool could not take a seat from another
 - [mp3-cut-and-tags](mp3-cut-and-tags.md): An MP3 lost the end of its sound
+- [mp3-inside-wav](mp3-inside-wav.md): An MP3 inside a WAV is rejected for a false reason
 - [mp3-tags-survive](mp3-tags-survive.md): An MP3 kept the tags in its middle and at its end
 - [named-speaker-merged](named-speaker-merged.md): A named speaker was merged with unnamed ones
 - [nested-allof-doubles-the-prompt](nested-allof-doubles-the-prompt.md): Each level of `allOf` doubled a tool in the prompt
@@ -305,6 +311,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [new-provider-key-signs-out](new-provider-key-signs-out.md): A good JWT under the provider's new key was called unauthorized
 - [new-root-voids-silent-seats-quote](new-root-voids-silent-seats-quote.md): A new trust root left a seat listed that every phone refused
 - [new-shard-restarts-the-log](new-shard-restarts-the-log.md): A new shard needed a restart of the log
+- [new-zone-joins-first-region](new-zone-joins-first-region.md): Seats in a later region's new zone are approved, and never serve
 - [newest-backup-skips-guards](newest-backup-skips-guards.md): A desk that was restored from the newest backup skipped three refusals
 - [next-root-drops-bought-relay](next-root-drops-bought-relay.md): A proposed trust root dropped a bought relay's authority
 - [nginx-short-cut-breaks-answers](nginx-short-cut-breaks-answers.md): Behind nginx, one second of resets broke every open answer
@@ -362,6 +369,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [opinion-outlives-its-view](opinion-outlives-its-view.md): A second opinion passed to an older view
 - [optional-properties-repeat](optional-properties-repeat.md): A model went round in an object's optional properties
 - [options-name-unmeasured-files](options-name-unmeasured-files.md): A model server's options could name files that were not measured
+- [orientation-outside-exif](orientation-outside-exif.md): An orientation that is stored outside EXIF is dropped
 - [other-servers-go-unchecked](other-servers-go-unchecked.md): With other servers than llama.cpp, a template could leave out a message
 - [other-servers-read-control-tokens](other-servers-read-control-tokens.md): With other servers than llama.cpp, a user's `</s>` was a control token
 - [out-of-memory-ends-many-nodes](out-of-memory-ends-many-nodes.md): A photo that took all the memory ended four nodes
@@ -394,6 +402,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [placeholder-finishes-earlier-answer](placeholder-finishes-earlier-answer.md): A stopped answer before an empty one was taken for the start of the next
 - [plain-resume-looks-like-overload](plain-resume-looks-like-overload.md): Resumes in plain mode look like overload
 - [planned-restart-loses-credit](planned-restart-loses-credit.md): A planned restart of an issuer lost each account's credit
+- [pooled-vectors-lose-text](pooled-vectors-lose-text.md): A decoder's vector lost most of its text when other texts were embedded beside it
 - [port-taken](port-taken.md): Another local user takes the proxy's port while it is down
 - [prefilled-call-is-doubled](prefilled-call-is-doubled.md): A call that the app had begun came twice
 - [prepared-photo-held-behind-bought-relay](prepared-photo-held-behind-bought-relay.md): Behind a bought relay, a paused gateway failed prepared photos
@@ -453,6 +462,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [replica-that-never-joined-reuses-a-term](replica-that-never-joined-reuses-a-term.md): A log replica that had never joined reused a lost term
 - [reserves-were-free](reserves-were-free.md): A changed client got more than its quota, every day
 - [responses-mislays-tool-results](responses-mislays-tool-results.md): The Responses API swapped or emptied tools' results
+- [restart-before-voiding-forgets-a-refill](restart-before-voiding-forgets-a-refill.md): A ledger replica that restarted before it had voided forgot why it must
 - [restart-clears-a-doubted-view](restart-clears-a-doubted-view.md): A restart made a phone with a slow clock trust a view that it had doubted
 - [restart-forgets-former-witness](restart-forgets-former-witness.md): A restart in the middle of replacing a witness stalled the log
 - [restart-hides-two-old-disks](restart-hides-two-old-disks.md): One ordinary restart hid two old ledger disks
@@ -545,6 +555,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [short-drain-costs-redraws](short-drain-costs-redraws.md): A short `drain` made planned work cost redraws
 - [short-pause-of-node-breaks-answers](short-pause-of-node-breaks-answers.md): A node that paused for 5.5 s lost its readers
 - [sibling-in-another-case-ends-node](sibling-in-another-case-ends-node.md): A new file whose name differed only in case ended the node
+- [sick-seat-uses-up-redraws](sick-seat-uses-up-redraws.md): A slow node used up redraws, and a question failed beside eight sound seats
 - [sick-servers-say-ready](sick-servers-say-ready.md): Servers whose copy of the log had frozen said that they were ready
 - [sideways-photo](sideways-photo.md): The model saw a portrait photo sideways
 - [sideways-progressive-is-rejected](sideways-progressive-is-rejected.md): A sideways progressive JPEG with restart markers is rejected
@@ -583,7 +594,10 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [split-authorities-stop-nodes](split-authorities-stop-nodes.md): Once a machine had been replaced, no node could start
 - [stale-key-set-outlives-a-failed-write](stale-key-set-outlives-a-failed-write.md): A withdrawn key came back after a failed write and a restart
 - [stale-leader-acknowledges](stale-leader-acknowledges.md): A replaced leader acknowledged orders and dropped them
+- [stale-log-folder-closes-sound-region](stale-log-folder-closes-sound-region.md): A log replica with an old folder closes a sound region
+- [stale-log-folder-opens-removed-shard](stale-log-folder-opens-removed-shard.md): A log replica with an old folder opens epochs on a removed shard
 - [stale-log-says-live](stale-log-says-live.md): A log that had lost entries said that it was live
+- [stale-seat-certificate-stays-live](stale-seat-certificate-stays-live.md): A seat that missed the hardware authority's rotation stays live
 - [stale-tail-defeats-reclaim](stale-tail-defeats-reclaim.md): One uncommitted entry defeats the reclaim
 - [stale-view-outlasts-30-s](stale-view-outlasts-30-s.md): A question was sealed to a seat 47 s after its retirement
 - [stalled-caller-keeps-proxy-from-stopping](stalled-caller-keeps-proxy-from-stopping.md): A caller that has stopped reading keeps a proxy from exiting
@@ -613,6 +627,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [streamed-ending-is-lost](streamed-ending-is-lost.md): An answer lost its last letters
 - [strict-tool-with-no-arguments](strict-tool-with-no-arguments.md): A strict tool with no arguments was rejected, or got invented ones
 - [succeeded-root-said-in-force](succeeded-root-said-in-force.md): A trust root that had been succeeded was said to be in force
+- [svg-passes-as-text](svg-passes-as-text.md): An SVG passed as text, with its metadata
 - [swapped-hosts-cannot-move-in-turn](swapped-hosts-cannot-move-in-turn.md): The upgrade's steps could not mend two hosts that had changed regions
 - [tagged-calls-change-values](tagged-calls-change-values.md): Calls that are written as tags lost null and white space
 - [tags-that-keep-nothing-apart](tags-that-keep-nothing-apart.md): A tag with both a `const` and an `enum` let a union end a node
@@ -635,6 +650,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [trial-never-ends-without-the-log](trial-never-ends-without-the-log.md): A release's trial never ended while the log was down
 - [trial-overtakes-complete-rollout](trial-overtakes-complete-rollout.md): A trial that overtook a complete rollout became the fleet's release
 - [trial-sends-absent-seat-back](trial-sends-absent-seat-back.md): A trial sent an absent seat back to an older release
+- [trimmed-mp3-ends-server](trimmed-mp3-ends-server.md): An MP3 whose tag trims all but one sample crashed llama.cpp
 - [twice-replaced-log-returns-and-forks](twice-replaced-log-returns-and-forks.md): Replaced log machines that were themselves replacements forked the log
 - [twin-forgets-relayed-deposit](twin-forgets-relayed-deposit.md): Twin witnesses cosigned two branches if someone passed a deposit on
 - [twin-replicas-accept-twice](twin-replicas-accept-twice.md): Two replicas of one generation accepted tokens twice
@@ -662,6 +678,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [unmeasured-adapter-passes](unmeasured-adapter-passes.md): llama.cpp's options could name a file that was not measured
 - [unnamed-chats-cannot-be-told-apart](unnamed-chats-cannot-be-told-apart.md): Unnamed chats give a seat more than its share, and some retries a free draw
 - [unreached-fleet-stays-green](unreached-fleet-stays-green.md): Gateways missed most seats, and the monitor stayed green
+- [unread-call-passes-for-answer](unread-call-passes-for-answer.md): A whole call passed for a finished answer where nobody could read calls
 - [unreadable-key-deleted](unreadable-key-deleted.md): A key file that could not be read at the start was deleted
 - [unsafe-reports-verified](unsafe-reports-verified.md): Three kinds of genuine but unsafe report were verified
 - [unsteady-fuzz-and-slow-shard](unsteady-fuzz-and-slow-shard.md): Fuzz tests timed out, and a test of a slow shard lost spends
@@ -669,6 +686,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [up-marks-production-root](up-marks-production-root.md): A failed `up` marked a production trust root as development
 - [up-spends-the-developers-quota](up-spends-the-developers-quota.md): `up` spent the quota of the account in `device.json`
 - [upgrade-cannot-part-regions](upgrade-cannot-part-regions.md): Regions that shared hosts could not be parted without voiding a shard
+- [upgraded-monitor-misses-chips](upgraded-monitor-misses-chips.md): An upgraded monitor alerts that the log names no chip
 - [upgraded-rollback-repeated](upgraded-rollback-repeated.md): A rollback that was repeated after an upgrade went to the bad release
 - [upgraded-witness-behind-proxy-stops-log](upgraded-witness-behind-proxy-stops-log.md): Upgraded witnesses behind proxies stopped the log
 - [upright-photo-busy](upright-photo-busy.md): A photo that needed no more memory was refused for it
