@@ -46,6 +46,23 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	if err != nil {
 		return err
 	}
+	return runUntilGone(host, newEngine)
+}
+
+// runUntilGone returns as soon as the platform has ended, whatever the node is waiting for.
+// The sandbox ends a node with its platform too, but not if that ends while the sandbox is being made.
+func runUntilGone(host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
+	ended := make(chan error, 1)
+	go func() { ended <- serveSeat(host, newEngine) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-host.Gone():
+		return launch.ErrGone
+	}
+}
+
+func serveSeat(host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
 	config, err := ParseConfig(host.Boot.Config)
 	var engine Engine
 	if err == nil {
@@ -68,7 +85,7 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	}
 	economy.LoosenTimers() // The wheel has an exact timer, and no question waits for another.
 	n.governor = &governor{node: n, load: economy.NewGovernor()}
-	ended := make(chan error, 3)
+	ended := make(chan error, 2)
 	seated, leave := context.WithCancel(context.Background())
 	defer leave()
 	go func() {
@@ -91,10 +108,6 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 		}()
 	}
 	host.Serve(n)
-	go func() {
-		<-host.Gone()
-		ended <- launch.ErrGone
-	}()
 	go func() { ended <- n.Serve(ctx, host.Boot.Listen, host.Identity, host) }()
 	return <-ended
 }
