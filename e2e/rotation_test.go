@@ -48,6 +48,9 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 		for _, p := range f.processes(role) {
 			if p.Name != "witness-1" {
 				f.kill(p.Name)
+				if role == mtls.Platform { // or awaitLive may see the fleet from before the kill
+					eventually(t, func() error { return unless(f.status().Live == seats-1, "%s's seat is not the only one out", p.Name) })
+				}
 				f.restart(p.Name)
 			}
 			if role == mtls.Platform {
