@@ -7,7 +7,10 @@
 **Cause.** The peers had moved the credit to the asker's book. The asker never heard of it, so it set none aside, and the book's ID died with it.
 
 **Fix.** An issuer keeps each account's last unanswered query to each peer, and repeats it until it is answered, the peer is unlisted or the day's book ends.
-The repeat is the same message, which the running totals already make harmless, so no more can be signed and peers need no change. The script's accounts now lose 14.
+The running totals make a repeat harmless, so no more can be signed. The script's accounts now lose 14.
+
+At first the repeat was the very same message. But `dd575e06` has no totals, and gives up credit with each reply, even a lost one. An independent test, by a model, saw 5 and 2 of 300 accounts lose 15 tokens that way in an upgrade.
+A repeat now names its amount in a field that that release passes over (`TestARepeatTakesNoCreditFromTheLastRelease`).
 
 **Rejected.** A repeat that wants nothing: after a pause it can overtake the first query, and miss its credit.
 

@@ -36,6 +36,8 @@ type tallyQuery struct {
 	Want      uint16     `json:"want,omitempty"`
 	Book      bookID     `json:"book,omitempty"` // that is to get the credit
 	Transfers []transfer `json:"transfers,omitempty"`
+	// Wanted stands for Want in a repeat. The last release passes over it, and would give anew for each Want.
+	Wanted uint16 `json:"wanted,omitempty"`
 	// Granted tells the peer that the sender has charged and signed so much of the Request.
 	Granted []int `json:"granted,omitempty"`
 	// SignedByAll tells the peer that the account has had so many tokens.
@@ -129,6 +131,7 @@ func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, erro
 		return tallyReply{}, err
 	}
 	s.quota.claimInherited(ctx, today)
+	query.Want = cmp.Or(query.Want, query.Wanted)
 	switch query.Number = cmp.Or(query.Number, today.Number); {
 	case query.Granted != nil && query.Daily > 0:
 		s.quota.tallyOf(query.Number, tallyID{query.Day, query.Daily}).begin(query.Request)(query.Granted)
