@@ -65,3 +65,13 @@ A `TestKnownIssue` fails when its fault does not show, so those that depend on c
 `ledger.TestASlowDiskIsNotOverload` now runs on a simulated clock, so other work cannot make it lose spends.
 [The failure of `dead-relays`](quick-ci.md) repeats on three cores that it shares with tests under the race detector. Its generator ran 6.3 s late and shed 661 questions, or 7.5%. No other question failed.
 Alone on the same cores the drill passed, so the cause lies in its generator's need for CPU. `faults` and `rollout` were not played that way.
+
+## Three more
+
+A commit that had passed CI twice then failed in an incident's test. That was [a real fault](bugs/sick-seat-uses-up-redraws.md). Repeating the tests with real processes found two more.
+
+- `TestAModelServerIsConfinedAndDiesWhole` showed [another](bugs/starting-node-outlives-platform.md).
+- `TestEveryKeyOfTheTrustRootRotates` failed 2 runs of 20, on two cores each: its monitor saw two seats out at once. The test was wrong. It restarted each platform and waited for eight live seats, which could be the state from before the kill. In a trace that wait twice returned with no new entry in the log, and the next platform was killed too soon.
+  It now waits until the killed platform's seat is the only one out. The monitor must still raise no alert.
+
+An earlier guess was that only starved cores failed it.

@@ -15,6 +15,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A restart hides three old disks | `sim.ARestartHidesThreeOldDisks` | [Attempt](bugs/restart-hides-two-old-disks.md) |
 | Two old disks and an old spender | `sim.AnOldDiskThatMissedAPeersRefillVoidsNothing` | [The rest of a fix](bugs/restart-before-voiding-forgets-a-refill.md) |
 | Before a voiding has been copied | `sim.PeersAcceptATokenAgainUntilOneHasCopiedTheVoiding` | [The rest of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
+| A downgrade drops a pending void | **None.** It needs the programs of `dd575e06`. An independent test, by a model, saw it once | [That release cannot read the mark](bugs/restart-before-voiding-forgets-a-refill.md) |
 | Replaced old log machines fork the log | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
 | A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
@@ -23,7 +24,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
 | A witness outvotes kept entries | `log.AHostileWitnessOutvotesEntriesUnderARetiredKey` | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
 | One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore` | [Attempt](bugs/shard-voided-once-more.md) |
-| An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay` | [Credit](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
+| An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit` | [Peers' credit](bugs/crash-loses-peers-credit.md), [its own](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
 | A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
 | Three copies, and a cut upload | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter64KiBCostsItsToken` | [Attempts](lost-data-that-stays.md#tokens-and-quota) |
 | A lagging deputy charges the reserve | `issuer.ALaggingDeputyMakesTheNewKeyPassForAComingOne` | [Choice](fresh-checkpoints.md) |
@@ -88,6 +89,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](standby-connections.md) |
 | No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |
+| An old folder lacks a new zone | `controller.AnOldConfigPutsAPoolsSeatInAnotherRegion`. None for a new pool | [The rest of a fix](bugs/new-zone-joins-first-region.md) |
 | Servers of `68e117b` refuse new folders | `e2e.AGatewayOfTheThirdReleaseRefusesANewFolder` | [Choice](bugs/new-folders-stop-old-servers.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
 | The PROXY protocol | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady` | Not tried |
@@ -96,7 +98,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
 | A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`, `scenario.ARestartOfOverTwoMinutesCostsARedraw` | [Attempt](bugs/short-drain-costs-redraws.md) |
 | A launch ends in mid-load | `model.TheLaunchAfterACrashIsEndedInMidLoad` | [Choice](large-seats.md) |
-| A later turn gives up without moving | **None** | [Not traced](bugs/moved-call-gives-up.md) |
+| An offline call gives up late | `scenario.AMoveStartsAnOfflinePhonesWaitAfresh`, `scenario.AKeptConnectionHidesThatNoNameCanBeLookedUp` | [The rest of a fix](bugs/moved-call-gives-up.md) |
 | Unready gateways after two restarts | `gateway.AStaleLogLeavesAGatewayUnreadyThoughItAnswers`, with a stand-in for the log. None for issuers, which have the same check | Listed as a limit until a second reading found no reason why. No fix was tried |
 | An upgraded monitor's alert | `monitor.AnUpgradedMonitorMissesTheChipsThatItSkipped` | [Three designs, none built](bugs/upgraded-monitor-misses-chips.md) |
 | An idle second pool | `scenario.ASecondPoolOfTheSameModelStaysIdle` | Listed as a limit until a second reading found no reason why. No fix was tried |

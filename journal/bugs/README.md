@@ -90,6 +90,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [dead-tunnels-hold-a-question](dead-tunnels-hold-a-question.md): Connections that led nowhere held a question for 4 s
 - [dead-wallet-fails-questions](dead-wallet-fails-questions.md): A wallet of dead tokens failed question after question
 - [deaf-leader-closes-sound-region](deaf-leader-closes-sound-region.md): A leader that could not hear one region closed its sound pool
+- [decoder-passes-for-encoder](decoder-passes-for-encoder.md): A decoder that sampled a stray byte passed for an encoder
 - [deep-queue-aborts-upload](deep-queue-aborts-upload.md): Hedges put out the upload that a relay was taking
 - [deep-queue-loses-answer](deep-queue-loses-answer.md): A link with a queue of 3 s lost answers
 - [deep-schema-panics](deep-schema-panics.md): A very deep schema panicked the app
@@ -603,6 +604,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [stalled-caller-keeps-proxy-from-stopping](stalled-caller-keeps-proxy-from-stopping.md): A caller that has stopped reading keeps a proxy from exiting
 - [stalled-guests-hold-descriptors](stalled-guests-hold-descriptors.md): A body that never came, or a response that was never read, held a descriptor for good
 - [start-in-parts-is-checked-joined](start-in-parts-is-checked-joined.md): A start of the answer in several parts was checked as one text, and shown as several
+- [starting-node-outlives-platform](starting-node-outlives-platform.md): A node that was starting outlived its platform
 - [state-confirms-guess](state-confirms-guess.md): A copy of the device's state confirms a guess at a recent question (open)
 - [status-shows-each-outcome](status-shows-each-outcome.md): `status` showed what became of each question
 - [steering-alarm-wrong](steering-alarm-wrong.md): The steering alarm came late for some failures

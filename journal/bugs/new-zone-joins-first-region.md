@@ -15,3 +15,6 @@ A new zone of the first region still needs no folder.
 
 **What is left.** By reading, a replica that missed its folder and leads after the approval still has the wrong gateways judge those seats (`TestKnownIssueAnOldConfigPutsAPoolsSeatInAnotherRegion`).
 A fix needs platforms and gateways to know and say their region, which changes their configs. That was not tried.
+
+**A new pool passes the check.** An independent test, by a model, added one in a new zone, and 6 of 6 phones got `fleet-too-small` for its model, in three runs. Its seats are added only after the approval, so the controller has not heard from them.
+The manual's step now copies the log's folders, which cured it in that test. The controller's check was not widened.
