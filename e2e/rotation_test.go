@@ -86,6 +86,7 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 	}
 	roll(mtls.Log)
 	wantFailure(t, run("trust-root", "publish", "--dir", f.dir, f.propose(3)), 1, "1 of the 2 signatures")
+	f.awaitPlatforms()
 	succeed(t, "trust-root", "publish", "--dir", f.dir, f.propose(1, 3))
 	roll(mtls.Platform)
 
@@ -125,4 +126,16 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 	sleeper.ask()
 	awake.ask()
 	succeed(t, "monitor", "--config", f.Device(), "--state", state, "--once")
+}
+
+// awaitPlatforms waits until every platform has found a new leader, since a new trust root takes out the seat of one that is silent.
+// The leader calls a platform unheard only after 3 s.
+func (f *fleet) awaitPlatforms() {
+	var heardSince time.Time
+	eventually(f.t, func() error {
+		if unheard := f.status().Unheard; len(unheard) > 0 || heardSince.IsZero() {
+			heardSince = time.Now()
+		}
+		return unless(time.Since(heardSince) > 4*time.Second, "some platform is unheard")
+	})
 }
