@@ -19,11 +19,11 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Replaced old log machines fork the log | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
 | A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
-| The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted` | [The cost of a fix](bugs/restart-hides-two-old-disks.md) |
+| The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted`, `sim.ASpenderThatReturnsAsTheSecondOfTwoOldDisksStartsVoidsTheShard`. None for one disk, which is known by reading | The cost of [two](bugs/restart-hides-two-old-disks.md) [fixes](bugs/early-spender-shows-only-one-disk.md) |
 | The same after a peer's refill | `sim.ASpenderOfTheLastReleaseVoidsAfterAPeersRefill` | [The cost of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
 | A witness outvotes kept entries | `log.AHostileWitnessOutvotesEntriesUnderARetiredKey` | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
-| One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore` | [Attempt](bugs/shard-voided-once-more.md) |
+| One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore`, `sim.AReplicaThatWentDownBeforeItVoidedVoidsALaterEpoch` | [Attempt](bugs/shard-voided-once-more.md), and [the cost of a fix](bugs/crash-forgets-an-old-peer.md) |
 | An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit` | [Peers' credit](bugs/crash-loses-peers-credit.md), [its own](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
 | A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
 | Three copies, and a cut upload | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter64KiBCostsItsToken` | [Attempts](lost-data-that-stays.md#tokens-and-quota) |
@@ -86,6 +86,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Forged parts or cancels | `held.AFloodOfForgedCancelsPutsOutATrueOne` | [The rest of a fix](bugs/floods-starve-parts-and-cancels.md) |
 | A route of over 600 ms | `gateway.ARouteOfOver600msIsTakenForAQueue` | [The rest of a fix](bugs/longer-route-to-gateways-throttles-relays.md) |
 | A chat keeps its slot | `model.AChatThatIsNotStreamedOutlastsItsPhone` | [Attempts](bugs/unstreamed-chat-keeps-slot.md) |
+| Embeddings wait for chats | `model.TextsThatAreKeptApartEachWaitForAChat` | [The cost of a fix](bugs/pooled-vectors-lose-text.md) |
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](standby-connections.md) |
 | No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |

@@ -55,3 +55,19 @@ A fleet of `dd575e06` with production folders was upgraded three times under lig
 
 Four of the last fixes each caused a new fault that only an independent try found: a false void, a stalled rollout, a rejected prefill, and an answer that stayed on throttled UDP. We mended three, and took the fourth back.
 The ledger's rules for old disks gave a new double accept each time that one was mended, always with two or more disks going back together. Those rules need a simpler design, and not a further case.
+
+## A further round of tests
+
+After the sweep, independent tests by models went over `f485fd38` and then over each fix. Nobody repeated the sweep of scripts and workloads for those fixes.
+
+- Three soaks of `f485fd38` recorded 19,084 calls under 213 faults, and broke none of their checker's rules. Power cuts that dropped or tore unsynced writes let none of 17,727 tokens pass twice.
+- A soak of `3207ff78` recorded 10,063 calls under 25 faults, with no wrong text, double accept or fork. Three of its 52 rules fired. Two look like the checker's false alarms, and were not traced.
+- **The third is a lead.** In a rollout with `overlap`, a node was paused for 2 s and then answered, after the phone had sealed again to the next release. The answer's details named that next release. Both were logged. By reading, a call reports only its last seal. Five aimed runs, with 18,958 answers, did not repeat it.
+- Two upgrades from `dd575e06`, to `f485fd38` and to `42eb47da`, failed none of 17,370 questions under light load.
+
+Other leads that nobody followed:
+
+- Under some vendors' templates, such as Muse Glimmer's, llama.cpp passes reasoning and marks as the answer, and the node serves that. Gemma 4's words after a call are dropped. llama.cpp alone does the same.
+- Seats that are added to a pool with shifts keep the old schedule, and no command warns. A rollout goes on under an expired approval, and blames a sound seat. Each was seen once.
+- With issuers' crashes and one issuer of `dd575e06`, 124 of 369 accounts got less than their quota, and none more. That was not traced.
+- By reading, a planned stop across midnight drops yesterday's credit, and an issuer that is removed hands its credit to nobody.

@@ -107,6 +107,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [earlier-calls-numbers-rounded](earlier-calls-numbers-rounded.md): Numbers in earlier calls reached the model rounded
 - [early-photo-fails-question](early-photo-fails-question.md): An early photo made questions fail
 - [early-photo-restarts-at-20-s](early-photo-restarts-at-20-s.md): An early photo's upload started again at 20 s
+- [early-spender-shows-only-one-disk](early-spender-shows-only-one-disk.md): A spender that was there when two old ledger disks started showed only the one that it reached
 - [edited-history-draws-again](edited-history-draws-again.md): A chat whose history the app edited drew again at every turn
 - [embedding-dimensions](embedding-dimensions.md): `dimensions` was ignored
 - [embedding-holds-up-chats](embedding-holds-up-chats.md): One small embedding made every new chat wait
