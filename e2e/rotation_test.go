@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
@@ -99,6 +100,7 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 	f.provision("retire", "--party", "hardware")
 	f.provision("all")
 	succeed(t, "trust-root", "publish", "--dir", f.dir, f.propose(2, 3))
+	time.Sleep(3 * api.LongestInterval) // Until then a platform that is slow to find a new leader loses its seat.
 	roll(mtls.Log)
 	roll(mtls.Witness)
 	f.publish(`{"slots": 7}`) // under the new keys alone
@@ -129,7 +131,7 @@ func TestEveryKeyOfTheTrustRootRotates(t *testing.T) {
 }
 
 // awaitPlatforms waits until every platform has found a new leader, since a new trust root takes out the seat of one that is silent.
-// The leader calls a platform unheard only after 3 s.
+// The leader calls a platform unheard only after 2 s.
 func (f *fleet) awaitPlatforms() {
 	var heardSince time.Time
 	eventually(f.t, func() error {

@@ -74,4 +74,5 @@ A commit that had passed CI twice then failed in an incident's test. That was [a
 - `TestEveryKeyOfTheTrustRootRotates` failed 2 runs of 20, on two cores each: its monitor saw two seats out at once. The test was wrong. It restarted each platform and waited for eight live seats, which could be the state from before the kill. In a trace that wait twice returned with no new entry in the log, and the next platform was killed too soon.
   It now waits until the killed platform's seat is the only one out. The monitor must still raise no alert.
 - That was not all: it then failed 1 run of 32, and 2 of 110 that were cut short after the second platform. There a sound seat went out for two seconds beside the killed one, a second or two after the new trust root.
-  The test had just restarted every log replica. A platform can take over 3 s to find the new leader, and a new root takes out the seat of one that is silent, as the manual says. The test now waits until every platform is heard. The short form then passed 140 runs, two at once on each pair of cores, and in ten of them that wait met a silent platform.
+  The test had just restarted every log replica. A platform can take over 2 s to find the new leader, and a new root takes out the seat of one that is silent, as the manual says. The test now waits until every platform is heard. The short form then passed 140 runs, two at once on each pair of cores, and in ten of them that wait met a silent platform.
+  An independent reading, by a model, found the test wrong and the new form as strict. It also found the same race after the second new root, where the test restarts the log again. The test now first waits out the 30 s in which that rule holds. It no longer plays a new root beside a change of leader.

@@ -89,7 +89,7 @@ The first is tested by the bytes written. It was later timed on loopback, with t
 The median upload took 4.15 and 4.52 ms for the live seat, and 4.40 and 4.85 for the other. So the zeros cost a little more than the real thing: of two parts, the one that went nowhere was slower 55 to 56% of the time.
 A relay gets four tries at each gateway. That remainder is open.
 The script `upload-shows-a-dead-seat` times a ping behind each upload, with the whole fleet on two cores. There the bias has the other sign. In two runs of 2,000 pairs, the part that went nowhere was slower 46.9 and 45.1% of the time, against 49.7% in the control.
-Only the second run passed the script's limit of three standard errors. An earlier form, without pairs, gave 45.8% and a control of 52.2%.
+Only the second run exceeded the script's limit of three standard errors. An earlier form, without pairs, gave 45.8% and a control of 52.2%.
 
 The second leaves out the farthest twentieth, or one slow node would delay the fleet, and seats over 10 ms away.
 `gateway.TestKnownIssueAFirstOutputShowsASeatThatIsFarBeyondTheOthers` shows that.

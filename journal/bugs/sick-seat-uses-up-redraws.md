@@ -20,6 +20,6 @@ Either alone would have left about one run in fifty failing, by the same calcula
 **Cost.** Where every engine fails, a new question can spend a device's last redraw. A chat whose node then dies waits ten minutes.
 A server that is slow for 15 to 25 s now leaves the draw for a few seconds, where it stayed before. That test saw it with three pauses of 7 s, two of 12 s and a crawl of 20 s, and not with one pause of 14 s or two of 7 s.
 
-**Tests.** `model.TestANodeThatTurnsQuestionsAwayLeavesTheDrawInTenSeconds` and `scenario.TestTheLastRedrawLeavesASeatWhoseEngineFails` failed before, and `scenario.TestAQuestionThatBreaksEveryEngineLeavesARedrawHoweverOftenItIsAsked` with the first form. `model.TestAPauseWithinFirstTokenTakesNoSeatOut` fails if the condition on `first_token` is left out. The incident's test is unchanged.
+**Tests.** `model.TestANodeThatTurnsQuestionsAwayLeavesTheDrawInTenSeconds` and `scenario.TestTheLastRedrawLeavesASeatWhoseEngineFails` failed before, and `scenario.TestAQuestionThatBreaksEveryEngineLeavesARedrawHoweverOftenItIsAsked` with the first form. `model.TestAPauseWithinFirstTokenTakesNoSeatOut` fails if the condition on `first_token` is left out. The incident's test is unchanged, and passed 14 runs of 14 on three cores each.
 
 **A wrong guess.** The first form of that last test passed without the condition: a test fails only when its pause ends, so it takes two pauses.
