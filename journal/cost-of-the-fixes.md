@@ -88,3 +88,15 @@ Only the run with almost no stolen time cut no answer, so three clean runs in a 
 | p99 wait in the cut's first 10 s, at most 1,000 ms | 484, 524, 460 | 396, 562, 521 |
 | Afterwards, at most 100 | 64, 63, 65 | 67, 58, 54 |
 | Microseconds of CPU for an answer | 4,612, 4,513, 4,423 | 4,631, 4,587, 4,488 |
+
+## With the last fixes
+
+`peak:2400:80:25` ran three times on `dd575e06` and on `e8bd9055`, in turn. No run broke a promise, and the last of each missed a limit on its waits.
+
+| | `dd575e06` | `e8bd9055` |
+|---|---|---|
+| Microseconds of CPU for an answer | 3,597, 3,518, 4,227 | 3,999, 4,283, 4,454 |
+| The issuer's part | 487, 478, 549 | 626, 645, 651 |
+| Time stolen by the host | 0.1%, 0.1%, 13.2% | 11.6%, 10.9%, 11.6% |
+
+By the medians an answer costs 19% more. But the host stole time in every run of the new code and in only one of the old, and that one lies among the new code's. So these runs cannot say what the last fixes cost.

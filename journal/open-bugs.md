@@ -98,6 +98,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A retired authority evicts a seat | `gateway.ASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain`, which closes the links itself, and shows the verdict and not the eviction | [The rest of a fix](bugs/retired-authority-evicts-seats.md) |
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
 | A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`, `scenario.ARestartOfOverTwoMinutesCostsARedraw` | [Attempt](bugs/short-drain-costs-redraws.md) |
+| A model server outlives its platform | Script `model-server-outlives-platform` | [Not tried](bugs/starting-node-outlives-platform.md) |
 | A launch ends in mid-load | `model.TheLaunchAfterACrashIsEndedInMidLoad` | [Choice](large-seats.md) |
 | An offline call gives up late | `scenario.AMoveStartsAnOfflinePhonesWaitAfresh`, `scenario.AKeptConnectionHidesThatNoNameCanBeLookedUp` | [The rest of a fix](bugs/moved-call-gives-up.md) |
 | Unready gateways after two restarts | `gateway.AStaleLogLeavesAGatewayUnreadyThoughItAnswers`, with a stand-in for the log. None for issuers, which have the same check | Listed as a limit until a second reading found no reason why. No fix was tried |

@@ -11,4 +11,4 @@ The sandbox usually ends it. By our reading, bubblewrap asks for that signal onl
 
 **Test.** `node.TestANodeThatWaitsForItsEngineEndsWithItsPlatform`, which fails without the watch. The first test is unchanged.
 
-**Not tried.** By the same reading, a model server that is launched in the instant of its platform's death would live on. It would hold no question.
+**What is left.** A model server has no pipe to watch, and no fix was tried for it. An independent test, by a model, killed platforms 236 times within 0.3 s of a launch: no node was left, but 40 model servers were, as before this fix. They hold no question. The script is `model-server-outlives-platform`.
