@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/testkit/known"
 )
 
@@ -133,4 +134,61 @@ func TestKnownIssueAReplicaThatWentDownBeforeItVoidedVoidsALaterEpoch(t *testing
 	w.revive(a)
 	w.pass(5000, func() {})
 	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), "voids epoch"), "%d voids, %v", w.voids, w.failure)
+}
+
+// Replica 0 is on an empty disk. It has copied replica 1 and waits for replica 2, while replica 1 restarts so often on its sound disk.
+// Then a spender comes that last saw replica 1 after the first restart.
+func refillBesideRestarts(t *testing.T, seed uint64, restarts int) error {
+	w := inService(t, seed)
+	a, b := w.machines[0], w.machines[1]
+	w.pass(5, func() { w.spend(w.newSpend(core.Tokens), 2) })
+	w.pass(400, func() {})
+	w.cutUntil[0][1] = never
+	w.emptyDisk(0)
+	a.start()
+	w.pass(1000, func() {})
+	w.cutUntil[0][1], w.cutUntil[0][2] = 0, never
+	w.pass(1000, func() {})
+	if r := a.process.replica; r.Awaits(1) || !r.Awaits(2) {
+		t.Fatalf("seed %d: replica 0 does not wait for replica 2 alone", seed)
+	}
+	w.restartInTurn(b)
+	w.pass(5, func() { w.spend(w.newSpend(core.Tokens), 0) })
+	w.pass(400, func() {})
+	away := w.seen
+	for range restarts - 1 {
+		w.restartInTurn(b)
+	}
+	a.process.show(away)
+	w.cutUntil[0][2] = 0
+	w.settle()
+	return w.failure
+}
+
+func TestSchedulesWithAnEmptyDiskBesideAPeerThatRestartsOnce(t *testing.T) {
+	for seed := range uint64(4) {
+		if err := refillBesideRestarts(t, seed, 1); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// journal/bugs/early-spender-shows-only-one-disk.md says why this is left.
+func TestKnownIssueAnEmptyDiskBesideAPeerThatRestartsTwiceVoidsTheShard(t *testing.T) {
+	err := refillBesideRestarts(t, 0, 2)
+	known.Issue(t, err != nil && strings.Contains(err.Error(), falseAlarm), "%v", err)
+}
+
+// All three disks go back by two runs, so the lost runs have higher numbers than the present ones. The spender reaches only replica 0, as it starts.
+func TestSchedulesWithASpenderThatReachesOneOfThreeOldDisksAsTheyStart(t *testing.T) {
+	for seed := range uint64(4) {
+		w := inService(t, seed)
+		w.twoDamaged, w.doubtful = true, never
+		away := w.goBackTogether(2)
+		w.machines[0].process.show(away)
+		w.pass(5000, func() {})
+		if w.settle(); w.failure != nil || w.voids == 0 {
+			t.Errorf("seed %d: %d voids, %v", seed, w.voids, w.failure)
+		}
+	}
 }

@@ -263,12 +263,27 @@ func TestSchedulesWithTwoOldDisksThatRestartAloneAndASpenderOfTheLastRelease(t *
 func TestKnownIssueARestartHidesThreeOldDisks(t *testing.T) {
 	w := inService(t, 0)
 	w.twoDamaged, w.doubtful = true, never
+	away := w.goBackTogether(1)
+	w.vote(w.machines...)
+	w.pass(1000, func() {})
+	w.restartInTurn(w.machines...)
+	for _, m := range w.machines {
+		m.process.show(away)
+	}
+	w.settle()
+	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), twice), "%d voids, %v", w.voids, w.failure)
+}
+
+// goBackTogether starts all replicas on their disks from before so many restarts and some spends. It returns the sightings of the one spender that saw those.
+func (w *world) goBackTogether(restarts int) [core.MaxReplicas]core.Sighting {
 	var snapshots []*disk
 	for _, m := range w.machines {
 		snapshots = append(snapshots, m.disk.afterPowerLoss())
 	}
 	others := w.seen
-	w.restartAll() // which gives the lost runs higher numbers than any disk remembers
+	for range restarts {
+		w.restartAll() // which gives the lost runs higher numbers than any disk remembers
+	}
 	away := w.goBackUnseen(false, w.machines...)
 	for _, m := range w.machines {
 		m.retire()
@@ -279,14 +294,7 @@ func TestKnownIssueARestartHidesThreeOldDisks(t *testing.T) {
 		m.disk, m.retired = snapshots[i], false
 		m.start()
 	}
-	w.vote(w.machines...)
-	w.pass(1000, func() {})
-	w.restartInTurn(w.machines...)
-	for _, m := range w.machines {
-		m.process.show(away)
-	}
-	w.settle()
-	known.Issue(t, w.failure != nil && strings.Contains(w.failure.Error(), twice), "%d voids, %v", w.voids, w.failure)
+	return away
 }
 
 // restartInTurn restarts each machine while all its peers vote.
