@@ -99,4 +99,12 @@ Only the run with almost no stolen time cut no answer, so three clean runs in a 
 | The issuer's part | 487, 478, 549 | 626, 645, 651 |
 | Time stolen by the host | 0.1%, 0.1%, 13.2% | 11.6%, 10.9%, 11.6% |
 
-By the medians an answer costs 19% more. But the host stole time in every run of the new code and in only one of the old, and that one lies among the new code's. So these runs cannot say what the last fixes cost.
+By the medians an answer costs 19% more. But the host stole time in every run of the new code and in only one of the old, and that one lies among the new code's. So we ran all six again, and the host then stole at most 0.6% of the time. Every run passed.
+
+| | `dd575e06` | `e8bd9055` |
+|---|---|---|
+| Microseconds of CPU for an answer | 3,511, 3,610, 3,595 | 3,667, 3,785, 3,619 |
+| The issuer's part | 483, 503, 492 | 582, 604, 568 |
+| A chunk's added delay, p50 in ms | 6.6, 6.7, 6.9 | 17.4, 17.5, 17.4 |
+
+By those medians an answer costs 2% more, and the issuer 18% more, much as before the last fixes.

@@ -19,7 +19,8 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Replaced old log machines fork the log | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
 | A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
 | A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
-| The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted`, `sim.ASpenderThatReturnsAsTheSecondOfTwoOldDisksStartsVoidsTheShard`. None for one disk, which is known by reading | The cost of [two](bugs/restart-hides-two-old-disks.md) [fixes](bugs/early-spender-shows-only-one-disk.md) |
+| The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted`, `sim.ASpenderThatReturnsAsTheSecondOfTwoOldDisksStartsVoidsTheShard` | The cost of [two](bugs/restart-hides-two-old-disks.md) [fixes](bugs/early-spender-shows-only-one-disk.md) |
+| The same for one disk | `sim.AnEmptyDiskBesideAPeerThatRestartsTwiceVoidsTheShard` | [The cost of a fix, and an attempt that accepted a token twice](bugs/early-spender-shows-only-one-disk.md) |
 | The same after a peer's refill | `sim.ASpenderOfTheLastReleaseVoidsAfterAPeersRefill` | [The cost of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
 | A witness outvotes kept entries | `log.AHostileWitnessOutvotesEntriesUnderARetiredKey` | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
