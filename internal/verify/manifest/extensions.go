@@ -16,16 +16,20 @@ type ExtensionType uint8
 const (
 	ExtensionApproval ExtensionType = 1 + iota
 	ExtensionLastWithdrawal
+	ExtensionStandIn ExtensionType = 41
 )
 
 // Extensions holds the extensions that have no field of their own.
 type Extensions map[ExtensionType][]byte
 
 func (m *Manifest) validateExtensions() error {
-	for _, t := range []ExtensionType{ExtensionApproval, ExtensionLastWithdrawal, ExtensionAnnex} {
+	for _, t := range []ExtensionType{ExtensionApproval, ExtensionLastWithdrawal, ExtensionAnnex, ExtensionStandIn} {
 		if _, set := m.Extensions[t]; set {
 			return fmt.Errorf("manifest extension %d has a field of its own", t)
 		}
+	}
+	if m.StandIn && (len(m.TokenAccepted) == 0 || m.PromisedToken().Epoch >= m.Token.Epoch || len(m.Token.Key) == 0) {
+		return fmt.Errorf("manifest's stand-in for token epoch %d follows no earlier key, or is empty", m.Token.Epoch)
 	}
 	if m.Approval == nil {
 		return nil
@@ -60,6 +64,9 @@ func (m *Manifest) readExtension(t ExtensionType, value cryptobyte.String) bool 
 		}
 		m.Approval.Annex = new(Annex)
 		return m.Approval.Annex.decode(value)
+	case ExtensionStandIn:
+		m.StandIn, m.TokenAccepted = true, append(m.TokenAccepted, m.Token)
+		return readTokenKey(&value, &m.Token) && value.Empty()
 	case ExtensionLastWithdrawal:
 		return value.ReadUint64(&m.LastWithdrawal) && m.LastWithdrawal != 0 && value.Empty()
 	}

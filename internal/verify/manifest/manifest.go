@@ -41,6 +41,9 @@ type Manifest struct {
 	// LastWithdrawal is the log index of the newest manifest that revoked a
 	// release or retired a seat, or 0. See amend.Withdraws.
 	LastWithdrawal uint64
+	// StandIn says that Token took over before the promise of the last of TokenAccepted ran out.
+	// The entry's main field still has that key, and phones that know no stand-ins go on using it.
+	StandIn bool
 	// Extensions holds the others.
 	Extensions Extensions
 }
@@ -62,6 +65,17 @@ type TokenKey struct {
 	Key []byte
 	// NotBefore and KeepUntil are as in GatewayKey.
 	NotBefore, KeepUntil time.Time
+}
+
+// KeysAhead is by how many least lifetimes the token keys may run ahead of time, before phones refuse the next.
+const KeysAhead = 3
+
+// PromisedToken returns the key in the entry's main field, which is bound by the least lifetime.
+func (m *Manifest) PromisedToken() TokenKey {
+	if m.StandIn {
+		return m.TokenAccepted[len(m.TokenAccepted)-1]
+	}
+	return m.Token
 }
 
 // A LedgerKind says what a ledger epoch counts.

@@ -112,3 +112,21 @@ func TestAVersion1ReleaseIsStillRead(t *testing.T) {
 		t.Fatal(e, err)
 	}
 }
+
+func TestAStandInLeavesTheMainFieldAsItWas(t *testing.T) {
+	key := func(epoch uint32) manifest.TokenKey { return manifest.TokenKey{Epoch: epoch, Key: []byte{byte(epoch)}} }
+	before, _ := logentry.Marshal(&manifest.Manifest{Token: key(2), TokenAccepted: []manifest.TokenKey{key(1)}})
+	m := &manifest.Manifest{Token: key(4), TokenAccepted: []manifest.TokenKey{key(1), key(2)}, StandIn: true}
+	data, err := logentry.Marshal(m)
+	if err != nil || !bytes.HasPrefix(data, before[:len(before)-2]) {
+		t.Fatalf("%x, %v", data, err)
+	}
+	if got, err := manifest.Parse(data); err != nil || !reflect.DeepEqual(got, m) || got.PromisedToken().Epoch != 2 {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	for _, m.TokenAccepted = range [][]manifest.TokenKey{nil, {key(4)}} {
+		if _, err := logentry.Marshal(m); err == nil {
+			t.Errorf("a stand-in was written after %v", m.TokenAccepted)
+		}
+	}
+}

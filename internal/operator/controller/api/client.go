@@ -55,16 +55,21 @@ const (
 // them in turn would make a new leader wait for the time-out of a silent one.
 func (c *Client) Report(ctx context.Context, r Report) (Doubts, error) {
 	r.Zone = c.Zone
-	replicas, replies := c.known.all(), make(chan *Doubts)
+	return tellAll[Doubts](ctx, c, "report", r, timing.GatewayReport)
+}
+
+// tellAll makes a call at every replica, and returns the leader's reply if that comes within wait.
+func tellAll[Reply any](ctx context.Context, c *Client, name string, request any, wait time.Duration) (none Reply, _ error) {
+	replicas, replies := c.known.all(), make(chan *Reply)
 	gone := make(chan struct{})
 	defer close(gone)
 	for i, at := range replicas {
 		go func() {
-			var reply *Doubts
-			doubts, err := callAt[Doubts](ctx, c, at, "report", r, readPatience)
+			var reply *Reply
+			said, err := callAt[Reply](ctx, c, at, name, request, readPatience)
 			if err == nil {
 				c.leader.Store(int64(i))
-				reply = &doubts
+				reply = &said
 			}
 			select {
 			case replies <- reply:
@@ -72,18 +77,18 @@ func (c *Client) Report(ctx context.Context, r Report) (Doubts, error) {
 			}
 		}()
 	}
-	late := time.After(timing.GatewayReport)
+	late := time.After(wait)
 	for range replicas {
 		select {
-		case doubts := <-replies:
-			if doubts != nil {
-				return *doubts, nil
+		case reply := <-replies:
+			if reply != nil {
+				return *reply, nil
 			}
 		case <-late:
-			return Doubts{}, problem.Unavailable
+			return none, problem.Unavailable
 		}
 	}
-	return Doubts{}, problem.NotLeader
+	return none, problem.NotLeader
 }
 
 // Directory returns the place of each seat that the leader has heard from. A new

@@ -46,6 +46,8 @@ type Report struct {
 	Reached manifest.Roster `json:"reached"`
 	// NoLedger says that the gateway can spend no token.
 	NoLedger bool `json:"no_ledger,omitempty"`
+	// StoppedShards lists the shards of the token epoch in use of which the gateway reaches no voting quorum just now.
+	StoppedShards []uint16 `json:"stopped_shards,omitempty"`
 }
 
 // Doubts answer a Report.

@@ -16,8 +16,12 @@ func addManifest(b *cryptobyte.Builder, m *manifest.Manifest) {
 	addSeats(b, m.Seats)
 	addGatewayKey(b, m.Gateway)
 	codec.AddList(b, m.GatewayAccepted, addGatewayKey)
-	addTokenKey(b, m.Token)
-	codec.AddList(b, m.TokenAccepted, addTokenKey)
+	accepted := m.TokenAccepted
+	if m.StandIn {
+		accepted = accepted[:len(accepted)-1]
+	}
+	addTokenKey(b, m.PromisedToken())
+	codec.AddList(b, accepted, addTokenKey)
 	codec.AddList(b, m.Ledger, addLedgerEpoch)
 	codec.AddList(b, m.Roots, (*cryptobyte.Builder).AddUint64)
 	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { addExtensions(b, m) })
@@ -75,6 +79,11 @@ func addExtensions(b *cryptobyte.Builder, m *manifest.Manifest) {
 	}
 	if m.Approval != nil && m.Approval.Annex != nil {
 		all[manifest.ExtensionAnnex] = m.Approval.Annex.Encode()
+	}
+	if m.StandIn {
+		var key cryptobyte.Builder
+		addTokenKey(&key, m.Token)
+		all[manifest.ExtensionStandIn] = key.BytesOrPanic()
 	}
 	if m.LastWithdrawal != 0 {
 		all[manifest.ExtensionLastWithdrawal] = binary.BigEndian.AppendUint64(nil, m.LastWithdrawal)

@@ -1,0 +1,64 @@
+package founding
+
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
+)
+
+// The rule's timers. They decide only what a fault costs, and never whether a token can be accepted twice.
+const (
+	// ReportEvery is the longest time between a replica's reports. It also reports at once when its state changes.
+	ReportEvery = 500 * time.Millisecond
+	// Lapse is how long a report counts.
+	Lapse = 3 * time.Second
+	// Patience is how long a shard must lack a quorum of voters before they are asked to seal.
+	Patience = 2 * time.Second
+	// SealWait is how long a break is then put off, if the replicas that have not applied may yet bring a quorum of seals.
+	SealWait = 5 * time.Second
+)
+
+// A State is what a replica is doing.
+type State string
+
+// The states.
+const (
+	// Joining is a replica that expects to vote without the log's help: it is reading its disk, or copying a quorum of voters.
+	Joining State = "joining"
+	Voting  State = "voting"
+	// Applying is a replica that cannot join, or has sealed.
+	Applying State = "applying"
+)
+
+// A Report is a replica's word to the controller.
+type Report struct {
+	Shard uint16 `json:"shard"`
+	// Place is the replica's index among the shard's Places, which are three or five.
+	Place  int   `json:"place"`
+	Places int   `json:"places"`
+	State  State `json:"state"`
+	// Life is the one that a voter votes in. For any other it is the shard's life in the replica's latest manifest.
+	Life uint32 `json:"life"`
+	// Run has the machine's generation. An applicant gives the run that it will be as a founder, whose ID it has never announced.
+	Run lives.Run `json:"run"`
+	// Seal is an applicant's, if it holds all that the sealed run held.
+	Seal *Seal `json:"seal,omitempty"`
+}
+
+// Valid reports whether a replica could have sent r.
+func (r Report) Valid() bool {
+	known := r.State == Joining || r.State == Voting || r.State == Applying && r.Run.ID != 0 && r.Run.Number == 0
+	return known && (r.Places == 3 || r.Places == lives.MaxPlaces) && r.Place >= 0 && r.Place < r.Places
+}
+
+// A Seal is what a run knew when it stopped voting and granting for good. The run itself is in its own place of the vector.
+type Seal struct {
+	Life   uint32       `json:"life"`
+	Vector lives.Vector `json:"vector"`
+}
+
+// An Answer is the controller's reply to a Report.
+type Answer struct {
+	// Seal asks the voter that sent the report to seal, and to apply.
+	Seal bool `json:"seal,omitempty"`
+}

@@ -1,0 +1,86 @@
+package lives
+
+import (
+	"errors"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/codec"
+)
+
+const extension manifest.ExtensionType = 42
+
+// In returns the record of m. If that cannot be read, every shard is Unborn, so that nobody votes by it.
+func In(m *manifest.Manifest) Record {
+	r, err := Read(m)
+	if err != nil {
+		return Record{Required: true}
+	}
+	return r
+}
+
+// Read is In for those who write or audit the record, and must not take a damaged one for an empty one.
+func Read(m *manifest.Manifest) (r Record, _ error) {
+	s := cryptobyte.String(m.Extension(extension))
+	if s == nil {
+		return r, nil
+	}
+	var required uint8
+	// Bytes after the lists are room to grow.
+	ok := s.ReadUint8(&required) && required <= 1 && s.ReadUint32(&r.Floor) && codec.ReadList(&s, &r.Lives, readLife) &&
+		codec.ReadList(&s, &r.Breaks, func(s *cryptobyte.String, b *Breaks) bool { return s.ReadUint32(&b.Day) && s.ReadUint8(&b.Count) })
+	for i := 1; ok && i < len(r.Lives); i++ {
+		ok = r.Lives[i-1].Shard < r.Lives[i].Shard
+	}
+	if r.Required = required == 1; !ok {
+		return Record{}, errors.New("the manifest's record of the ledger's lives is malformed")
+	}
+	return r, nil
+}
+
+// Set replaces the record of m. It may list at most 255 shards.
+func Set(m *manifest.Manifest, r Record) {
+	if !r.Required && r.Floor == 0 && len(r.Lives)+len(r.Breaks) == 0 {
+		m.SetExtension(extension, nil)
+		return
+	}
+	var b cryptobyte.Builder
+	var required uint8
+	if r.Required {
+		required = 1
+	}
+	b.AddUint8(required)
+	b.AddUint32(r.Floor)
+	codec.AddList(&b, r.Lives, addLife)
+	codec.AddList(&b, r.Breaks, func(b *cryptobyte.Builder, e Breaks) {
+		b.AddUint32(e.Day)
+		b.AddUint8(e.Count)
+	})
+	m.SetExtension(extension, b.BytesOrPanic())
+}
+
+func addLife(b *cryptobyte.Builder, l Life) {
+	b.AddUint16(l.Shard)
+	b.AddUint32(l.Number)
+	b.AddUint8(uint8(l.Origin))
+	b.AddUint32(l.First)
+	b.AddUint32(l.Last)
+	b.AddUint32(l.ClaimsFrom)
+	founders := l.Founders[:]
+	for len(founders) > 0 && founders[len(founders)-1] == (Run{}) {
+		founders = founders[:len(founders)-1]
+	}
+	codec.AddList(b, founders, func(b *cryptobyte.Builder, r Run) {
+		b.AddUint16(r.Generation)
+		b.AddUint64(r.ID)
+	})
+}
+
+func readLife(s *cryptobyte.String, l *Life) bool {
+	var founders []Run
+	return s.ReadUint16(&l.Shard) && s.ReadUint32(&l.Number) && s.ReadUint8((*uint8)(&l.Origin)) && l.Origin < origins &&
+		s.ReadUint32(&l.First) && s.ReadUint32(&l.Last) && s.ReadUint32(&l.ClaimsFrom) &&
+		codec.ReadList(s, &founders, func(s *cryptobyte.String, r *Run) bool { return s.ReadUint16(&r.Generation) && s.ReadUint64(&r.ID) }) &&
+		copy(l.Founders[:], founders) == len(founders)
+}
