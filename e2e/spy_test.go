@@ -25,7 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/outer"
-	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 // A spy is a relay in front of a real one, which also holds the gateways' key.
@@ -127,7 +127,7 @@ func (s *spy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case head.Path == exchange.PartPath, head.Path == exchange.MessagePath && head.Header.Get("authorization") == "":
 			// Neither a part nor a bare resume lets a node open anything.
 		case head.Path != exchange.BundlePath: // counts what does not open, too
-			tok, _ := token.ParseAuthorization(head.Header.Get("authorization"))
+			tok, _ := redeem.ParseAuthorization(head.Header.Get("authorization"))
 			s.note(tok.Digest(), r.Context().Value(runKey{}).(int64))
 		case lies.bundle != nil:
 			w.Header().Set("Content-Type", mode.ResponseType())

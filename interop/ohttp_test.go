@@ -15,7 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 func (c *cluster) httpClient(t *testing.T) *http.Client {
@@ -70,7 +70,7 @@ func (o *outsider) ask(authorization string, size int) error {
 	seat := o.view.LiveSeat(size % o.view.LiveSeats())
 	bundle := must(o.post(exchange.BundlePath, nil, []byte{0, 0, 0, byte(seat)}))
 	recipient := must(o.view.Admit(seat, bundle, time.Now()))
-	sealer := must(v1phone.Seal(recipient, must(token.ParseAuthorization(authorization)).Digest(), time.Now()))
+	sealer := must(v1phone.Seal(recipient, must(redeem.ParseAuthorization(authorization)).Digest(), time.Now()))
 
 	question := make([]byte, size)
 	rand.Read(question)

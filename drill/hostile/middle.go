@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 // An opened is a target's request with its outer layer off.
@@ -198,7 +199,7 @@ func (o *opened) inspectMessage(head bhttp.Request, content []byte) error {
 // inspect reads an envelope's header and token, as a gateway can.
 func (o *opened) inspect(head bhttp.Request, content []byte) error {
 	header, headerErr := envelope.ParseHeader(content)
-	paid, tokenErr := token.ParseAuthorization(head.Header.Get("authorization"))
+	paid, tokenErr := redeem.ParseAuthorization(head.Header.Get("authorization"))
 	if err := errors.Join(headerErr, tokenErr); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 const (
@@ -110,7 +111,7 @@ func startMessage(q *request, content []byte) error {
 // parsePayment decodes the request's token, and the header of the envelope that it pays for.
 func (q *request) parsePayment(sealed []byte, version envelope.Version) (token.Token, envelope.Header, error) {
 	decoder := q.in.decoder
-	tok, err := token.ParseAuthorization(decoder.Request.Header.Get("authorization"))
+	tok, err := redeem.ParseAuthorization(decoder.Request.Header.Get("authorization"))
 	if err != nil {
 		return tok, envelope.Header{}, err
 	}

@@ -28,7 +28,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/refusal"
-	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 var (
@@ -131,7 +131,7 @@ func (f *fleet) gateway(message []byte, region string) []byte {
 	case len(content) == envelope.ResumeSize:
 		return exchange.Refusal(problem.NotHeld, true)
 	}
-	opener := nodeKey.Open(seat, must(token.ParseAuthorization(head.Header.Get("authorization"))).Digest())
+	opener := nodeKey.Open(seat, must(redeem.ParseAuthorization(head.Header.Get("authorization"))).Digest())
 	_, question, _ := bhttp.ParseRequest(must(opener.Append(nil, content[envelope.ResumeSize:], true)))
 	answer := (&bhttp.Response{Status: http.StatusOK}).Append(nil, question)
 	sealed := must(must(envelope.NewResponseSealer(envelope.V2, &opener.Preamble().Secret)).Append(nil, answer, true))

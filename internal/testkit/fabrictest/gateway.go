@@ -14,7 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
-	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 // A Request is what a gateway can see. One with none of the flags asks for the seat's bundle.
@@ -103,7 +103,7 @@ func (f *Fabric) beforeGateway(e *world.Exchange) {
 		return
 	}
 	if v.Sealed {
-		defer f.notePayment(must(token.ParseAuthorization(v.head.Header.Get("authorization"))).Digest(), e)()
+		defer f.notePayment(must(redeem.ParseAuthorization(v.head.Header.Get("authorization"))).Digest(), e)()
 	}
 	e.Pass()
 	<-e.Ended()

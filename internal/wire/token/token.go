@@ -3,14 +3,13 @@
 // (draft-ietf-privacypass-batched-tokens). It holds no private key: see signer.
 //
 // A phone calls NewRequest, posts its Body to an issuer and calls Finalize. A
-// gateway calls ParseAuthorization and PublicKey.Verify.
+// gateway calls redeem.ParseAuthorization and PublicKey.Verify.
 package token
 
 import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"strings"
 
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -70,41 +69,14 @@ func (t Token) Digest() [32]byte {
 	return sha256.Sum256(input[:])
 }
 
-const scheme = "PrivateToken "
+// Scheme begins the headers of RFC 9577.
+const Scheme = "PrivateToken "
 
 // Authenticate is the value of the WWW-Authenticate header of a refusal. It names no
 // key, since a phone takes that from the manifest alone.
-var Authenticate = scheme + `challenge="` + base64.URLEncoding.EncodeToString([]byte(Challenge)) + `"`
+var Authenticate = Scheme + `challenge="` + base64.URLEncoding.EncodeToString([]byte(Challenge)) + `"`
 
 // Authorization returns the value of the Authorization header that spends t.
 func (t Token) Authorization() string {
-	return scheme + `token="` + base64.URLEncoding.EncodeToString(t.Marshal()) + `"`
-}
-
-// ParseAuthorization decodes the token in an Authorization header. It does not
-// verify it.
-func ParseAuthorization(header string) (Token, error) {
-	if len(header) < len(scheme) || !strings.EqualFold(header[:len(scheme)], scheme) {
-		return Token{}, problem.New(problem.TokenInvalid, "the request has no PrivateToken authorization")
-	}
-	const encodedSize = Size / 3 * 4
-	for param := range strings.SplitSeq(header[len(scheme):], ",") {
-		name, value, _ := strings.Cut(param, "=")
-		if !strings.EqualFold(strings.TrimSpace(name), "token") {
-			continue
-		}
-		value = strings.TrimSpace(value)
-		if len(value) == encodedSize+2 && value[0] == '"' && value[encodedSize+1] == '"' {
-			value = value[1 : encodedSize+1]
-		}
-		if len(value) != encodedSize {
-			break
-		}
-		var data [Size]byte
-		if n, err := base64.URLEncoding.Decode(data[:], []byte(value)); err == nil {
-			return Parse(data[:n])
-		}
-		break
-	}
-	return Token{}, problem.New(problem.TokenInvalid, "the authorization holds no token of type 2 in base64url")
+	return Scheme + `token="` + base64.URLEncoding.EncodeToString(t.Marshal()) + `"`
 }

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 func must[T any](v T, err error) T {
@@ -97,7 +98,7 @@ func TestIssuance(t *testing.T) {
 		tokens := must(r.Finalize(answer(r, testKey, c[1])))
 		digests := map[[32]byte]bool{}
 		for _, tok := range tokens {
-			if err := testKey.Public().Verify(must(token.ParseAuthorization(tok.Authorization()))); err != nil {
+			if err := testKey.Public().Verify(must(redeem.ParseAuthorization(tok.Authorization()))); err != nil {
 				t.Error(err)
 			}
 			digests[tok.Digest()] = true
@@ -175,7 +176,7 @@ func TestAuthorizationForms(t *testing.T) {
 		"PrivateToken token=" + value[4:]:             false,
 		"PrivateToken":                                false,
 	} {
-		if got, err := token.ParseAuthorization(header); ok != (err == nil && got == tok) {
+		if got, err := redeem.ParseAuthorization(header); ok != (err == nil && got == tok) {
 			t.Errorf("%.30s: %v", header, err)
 		}
 	}
@@ -184,7 +185,7 @@ func TestAuthorizationForms(t *testing.T) {
 func FuzzParseAuthorization(f *testing.F) {
 	f.Add(must(testKey.Mint(1))[0].Authorization())
 	f.Fuzz(func(t *testing.T, header string) {
-		if tok, err := token.ParseAuthorization(header); err == nil && !strings.Contains(header, strings.Split(tok.Authorization(), `"`)[1]) {
+		if tok, err := redeem.ParseAuthorization(header); err == nil && !strings.Contains(header, strings.Split(tok.Authorization(), `"`)[1]) {
 			t.Fatalf("parsed as %s", tok.Authorization())
 		}
 	})
