@@ -37,7 +37,7 @@ type Config struct {
 
 // asymmetric leaves out "none", and HMAC, under which a public key would be a secret.
 var asymmetric = []jose.SignatureAlgorithm{
-	jose.EdDSA, jose.ES256, jose.ES384, jose.ES512,
+	jose.EdDSA, ed25519Name, jose.ES256, jose.ES384, jose.ES512,
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512,
 }
 
@@ -93,7 +93,7 @@ func (v *Verifier) Verify(ctx context.Context, raw string, now time.Time) (Accou
 	var payload []byte
 	err = v.authenticate(ctx, raw, parsed.Signatures[0].Header, func(k jose.JSONWebKey) bool {
 		var err error
-		payload, err = parsed.Verify(k.Key)
+		payload, err = parsed.Verify(verifierOf(k))
 		return err == nil
 	})
 	if err != nil {

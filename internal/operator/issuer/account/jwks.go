@@ -76,6 +76,9 @@ func parseKey(raw json.RawMessage) (k jose.JSONWebKey, ok bool) {
 		listed.Operations != nil && !slices.Contains(listed.Operations, "verify") {
 		return k, false
 	}
+	if listed.Algorithm != "" && !slices.Contains(asymmetric, jose.SignatureAlgorithm(listed.Algorithm)) {
+		return k, false // A set of only such keys is then an outage, and signs nobody out.
+	}
 	if size := coordinateSize[listed.Curve]; size > 0 {
 		listed.X, listed.Y = listed.X.padded(size), listed.Y.padded(size)
 	}

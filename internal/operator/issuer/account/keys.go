@@ -70,6 +70,7 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 	if len(c.Algorithms) == 0 {
 		c.Algorithms = asymmetric
 	}
+	c.Algorithms = withSynonyms(c.Algorithms)
 	v := &Verifier{config: c, log: log, wanted: make(chan struct{}, 1), met: map[[32]byte]uint64{}, client: &http.Client{
 		Timeout: fetchTimeout,
 		// Reads are rare, and a connection that has gone silent would fail them all.
@@ -226,7 +227,7 @@ func (v *Verifier) matching(header jose.Header) (found []jose.JSONWebKey) {
 	}
 	named := header.KeyID != "" && slices.ContainsFunc(*keys, hasID(header.KeyID))
 	for _, k := range *keys {
-		if (!named || k.KeyID == header.KeyID) && (k.Algorithm == "" || k.Algorithm == header.Algorithm) {
+		if (!named || k.KeyID == header.KeyID) && (k.Algorithm == "" || sameAlgorithm(k.Algorithm, header.Algorithm)) {
 			found = append(found, k)
 		}
 	}
