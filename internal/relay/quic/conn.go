@@ -39,6 +39,7 @@ type Conn struct {
 
 	path      path
 	migration *migration // nil unless the peer's new address is being checked
+	sizeCheck *sizeCheck // nil unless path has yet to carry a full datagram
 	peerIDs   peerIDs
 
 	// heard is when a packet last came. unheard is when the first since then left that needs an acknowledgement, or Never.
@@ -167,6 +168,9 @@ func (c *Conn) expire() {
 	}
 	if c.migration != nil && now >= c.migration.deadline {
 		c.migration = nil
+	}
+	if s := c.sizeCheck; s != nil && s.tries == sizeCheckTries && now >= s.next {
+		c.violate(codeNoViablePath, "the new path carries no full datagram")
 	}
 	c.renewKeys()
 }

@@ -60,6 +60,7 @@ const (
 	codeCryptoBuffer      = 0x0d
 	codeKeyUpdate         = 0x0e
 	codeAEADLimit         = 0x0f
+	codeNoViablePath      = 0x10
 	codeAlert             = 0x100 // plus the TLS alert
 	codeUnexpectedMessage = codeAlert + 10
 )

@@ -51,6 +51,18 @@ type migration struct {
 	challenge, oldChallenge uint64
 	tries                   int
 	next, deadline          Time
+	short                   bool // some challenge did not fill a datagram, for want of an allowance
+}
+
+// sizeCheckTries is how many full challenges may go unanswered before a path is given up.
+const sizeCheckTries = 4
+
+// A sizeCheck shows that the connection's path carries full datagrams, after a short challenge proved only its address
+// (RFC 9000, section 8.2.1). Other packets flow meanwhile.
+type sizeCheck struct {
+	challenge uint64
+	tries     int
+	next      Time
 }
 
 // pathOf returns nil for a path that the connection does not use.
@@ -84,12 +96,28 @@ func (c *Conn) follow(in *arrival) {
 func (c *Conn) challenge() Time {
 	m := c.migration
 	if now := c.e.now; now >= m.next {
-		c.sendPathFrame(&m.to, pathChallengeFrame, m.challenge, m.to.room()/2)
-		c.sendPathFrame(&c.path, pathChallengeFrame, m.oldChallenge, 0)
+		budget := m.to.room() / 2
+		m.short = m.short || budget < minDatagram
+		c.sendPathFrame(&m.to, pathChallengeFrame, m.challenge, budget)
+		c.sendPathFrame(&c.path, pathChallengeFrame, m.oldChallenge, c.path.room())
 		m.next, c.unheard = now.Add(c.probeTimeout()<<m.tries), min(c.unheard, now)
 		m.tries++
 	}
 	return min(m.next, m.deadline)
+}
+
+// checkSize sends a full challenge if one is due, and returns when the next will be.
+func (c *Conn) checkSize() Time {
+	s := c.sizeCheck
+	if s == nil {
+		return Never
+	}
+	if now := c.e.now; now >= s.next {
+		c.sendPathFrame(&c.path, pathChallengeFrame, s.challenge, minDatagram)
+		s.next = now.Add(c.probeTimeout() << s.tries)
+		s.tries++
+	}
+	return s.next
 }
 
 // sendPathFrame sends a challenge or a response by itself. It fills a datagram if budget bytes allow one.
@@ -111,10 +139,13 @@ func (c *Conn) answerChallenge(in *arrival, value uint64) {
 		to = &path{Path: in.from}
 		to.credit(in.size)
 	}
-	c.sendPathFrame(to, pathResponseFrame, value, min(to.room(), amplification*in.size))
+	c.sendPathFrame(to, pathResponseFrame, value, to.room())
 }
 
 func (c *Conn) takeResponse(value uint64) {
+	if c.sizeCheck != nil && value == c.sizeCheck.challenge {
+		c.sizeCheck = nil
+	}
 	m := c.migration
 	if m == nil || value != m.challenge {
 		return
@@ -124,5 +155,8 @@ func (c *Conn) takeResponse(value uint64) {
 		c.rtt, c.congestion = newRTTEstimate(), newCongestion()
 	}
 	c.path, c.migration, c.backoff = path{Path: m.to.Path, validated: true}, nil, 0
+	if c.sizeCheck = nil; m.short {
+		c.sizeCheck = &sizeCheck{challenge: randomUint64(), next: c.e.now}
+	}
 	c.e.stats.Migrations++
 }

@@ -18,6 +18,28 @@ func TestAChangeOfAddressCostsOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestANewPathMustCarryAFullDatagram(t *testing.T) {
+	for _, carries := range []bool{true, false} {
+		s := newSim(t, nil)
+		client, server := s.connect()
+		client.host.addr = elsewhere
+		full := 0
+		s.fate = func(d *flying) []time.Duration {
+			if d.to == elsewhere && len(d.data) >= minDatagram {
+				if full++; !carries {
+					return nil
+				}
+			}
+			return perfect(d)
+		}
+		client.roundTrip(10)
+		s.run(20 * time.Second)
+		if ended := server.Err(); full == 0 || carries == (ended != nil && ended.Code == codeNoViablePath) {
+			t.Errorf("carries %v: %d full datagrams went there, and the connection ended with %v", carries, full, ended)
+		}
+	}
+}
+
 func TestAClientCannotTurnAnAnswerOnAThirdParty(t *testing.T) {
 	s := newSim(t, nil)
 	client, server, refill := endless(s)

@@ -37,7 +37,7 @@ func (c *Conn) transmit() Time {
 	}
 	buffer.giveBack()
 
-	now, next := c.e.now, Never
+	now, next := c.e.now, c.checkSize()
 	for l := c.firstLevel(); l < levels; l++ {
 		s := c.space(l)
 		s.probes = 0
