@@ -141,12 +141,14 @@ func (m *Machine) patience(r *request, f Facts) time.Duration {
 	}
 
 	resumable := r.need == Message && m.seat.held
+	// Past the node's wait for a reader, a resume still hurries if gateways blame the seat: only another's word ends the call.
+	hurried := resumable && (r.sent.Sub(m.backOff.progress) < timing.ReaderWait || m.seat.strikes > 0)
 	switch {
 	case resumable && !r.answered.IsZero():
 		return max(min(wait, firstResume), min(2*m.requests.longestGap, slowResume))
-	case resumable && r.sent.Sub(m.backOff.progress) < timing.ReaderWait && wary:
+	case hurried && wary:
 		return max(firstResume, m.handshakeTime(r))
-	case resumable && r.sent.Sub(m.backOff.progress) < timing.ReaderWait:
+	case hurried:
 		return max(nextResume, m.handshakeTime(r))
 	}
 	wait = min(wait<<min(r.doublings, 8), max(wait, maxPatience))
