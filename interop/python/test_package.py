@@ -44,7 +44,9 @@ class Package(unittest.TestCase):
         global client, sdk
         self.state = self.enterContext(tempfile.TemporaryDirectory())
         client = self.enterContext(blindlot.Client(os.environ["DEVICE"], self.state))
-        sdk = openai.OpenAI(api_key="unused", http_client=client.http_client(), max_retries=0)
+        sdk = openai.OpenAI(
+            api_key="unused", http_client=client.http_client(), max_retries=0, _strict_response_validation=True
+        )
         self.questions = [f"q{i}" for i in range(24)]
         self.answers = [f"Echo: {q} " for q in self.questions]
 

@@ -123,7 +123,7 @@ func (r *Response) add(c *chat.Completion) {
 	if u := c.Usage; u != nil {
 		r.fields["usage"] = object{
 			"input_tokens": u.PromptTokens, "output_tokens": u.CompletionTokens, "total_tokens": u.TotalTokens,
-			"input_tokens_details": object{"cached_tokens": u.PromptDetails.CachedTokens}, "output_tokens_details": object{"reasoning_tokens": 0},
+			"input_tokens_details": object{"cached_tokens": u.PromptDetails.CachedTokens, "cache_write_tokens": 0}, "output_tokens_details": object{"reasoning_tokens": 0},
 		}
 	}
 	if len(c.Choices) == 0 {
