@@ -21,9 +21,14 @@ Such an app streams again with `create`, with a newer SDK, or by removing the he
 
 The guard leans on how the SDK reads its signal, so each new major version needs a row in `sdkVersions`.
 
+## Later rounds of `runTools`
+
+A streamed `runTools` before 7.5 makes several requests. If a later one fails while the loop is still busy with an earlier one, the loop ends with no answer and no exception, whatever that request is told.
+We first left that open, with the advice to await `done()`. An app that missed the advice showed nothing and reported success. So the first round is now `rejected`, while the loop still waits, and the error names the ways out.
+That stops apps which did await `done()`, since a request does not show it. They hide the SDK's version, or upgrade.
+
 ## What is left
 
-- A streamed `runTools` before 7.5 makes several requests. If a later one fails while the loop is still busy with an earlier one, the loop ends with none of the later answer, and no exception.
 - Through the proxy, nothing can reach an app whose own signal has aborted. The manual's sample checks the signal after its loop.
 - Through the proxy, a held answer takes several reads. An old helper's busy loop loses an abort, or the proxy's death, in those milliseconds.
 - A hop of HTTP/1.0 beyond the proxy's caller still [cannot be seen](streams-over-http-1.0.md).

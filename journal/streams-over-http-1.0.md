@@ -22,7 +22,9 @@ which cannot wait behind a blocked write as the empty write did.
 ## What it costs
 
 Such a caller waits for the whole answer, and gets no comments meanwhile, so nginx gives up after its 60 s with a 504. `proxy_http_version 1.1` brings both back.
-The proxy cannot see a hop of HTTP/1.0 that lies beyond its own caller.
+A hop of HTTP/1.0 beyond the proxy's own caller shows only if the programs between write `Via`, and is then treated the same.
+Otherwise the two requests are equal byte for byte, so the rest lies in the app's own gateway. We considered withholding the stream at any `Forwarded` or `X-Forwarded-For`.
+That would end streaming behind nearly every sound reverse proxy, and still miss stock nginx, which adds neither.
 
 ## What was checked
 

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/mod/semver"
-
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/openai"
@@ -22,9 +20,10 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	id := "req_" + rand.Text()
 	w.Header().Set("X-Request-Id", id)
 	body, err := openai.ReadBody(r, blindlot.MaxQuestion)
-	// HTTP/1.0 ends a stream by closing the connection, which is also what a proxy that dies does. So such a caller,
-	// as nginx is by default, gets all its events at once with their length, and can tell if any is missing.
-	mayStream := r.ProtoAtLeast(1, 1)
+	if err == nil && losesLaterRounds(r.Header, body) {
+		err = errOldRunTools
+	}
+	mayStream := !crossesHTTP10(r)
 	out := newEvents(w, func() bool { return mayStream && wantsStream(body) })
 	defer out.stop()
 	if err != nil {
@@ -74,14 +73,6 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	default:
 		out.end(resp.StatusCode, answer)
 	}
-}
-
-// losesLateErrors reports whether the caller is a helper of OpenAI's SDK for JavaScript, such as .stream(), before version 7.5.
-// Such a helper gives an error only to a loop that is waiting for the next event, and ends a busy loop as if the answer were whole.
-// A loop that has had no event yet is always waiting, so the helper gets no event until the answer is whole.
-func losesLateErrors(h http.Header) bool {
-	version := "v" + h.Get("X-Stainless-Package-Version")
-	return h.Get("X-Stainless-Lang") == "js" && h.Get("X-Stainless-Helper-Method") != "" && semver.IsValid(version) && semver.Compare(version, "v7.5.0") < 0
 }
 
 func wantsStream(body []byte) bool {

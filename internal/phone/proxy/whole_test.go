@@ -96,7 +96,7 @@ func TestAProxyThatDiesInMidAnswerPassesNothingForWhole(t *testing.T) {
 	})
 }
 
-// A gateway of the app's calls the proxy over HTTP/1.1, and is itself called over HTTP/1.0.
+// A gateway of the app's calls the proxy over HTTP/1.1, and is itself called over HTTP/1.0. If it does not say so in Via, nothing tells the proxy.
 func TestKnownIssueAFurtherHopOfHTTP10PassesACutAnswerForWhole(t *testing.T) {
 	passes := func(version string) bool {
 		var server *http.Server
@@ -211,6 +211,43 @@ func TestAHelperThatLosesLateErrorsGetsNoEventOfABrokenAnswer(t *testing.T) {
 		})
 		if err == nil || !strings.Contains(got, "interrupted") || strings.Contains(got, oneEvent) != tc.streams {
 			t.Errorf("%+v: got %q, %v", tc, got, err)
+		}
+	}
+}
+
+func TestAHopThatSaysItWasCalledOverHTTP10GetsNoEventOfABrokenAnswer(t *testing.T) {
+	for via, streams := range map[string]bool{"1.0 edge": false, "1.1 inner, HTTP/1.0 edge (squid)": false, "1.1 edge (version 1.0 of it)": true, "2 edge": true} {
+		c := &canned{contentType: chat.StreamType, body: func() io.Reader {
+			return io.MultiReader(strings.NewReader(oneEvent), iotest.ErrReader(&blindlot.Error{Code: blindlot.Interrupted, Err: io.ErrUnexpectedEOF}))
+		}}
+		status, got, _ := post(t, c, func(r *http.Request) { r.Header.Set("Via", via) })
+		if strings.Contains(got, oneEvent) != streams || (status == http.StatusOK) != streams {
+			t.Errorf("via %s: got %d, %q", via, status, got)
+		}
+	}
+}
+
+func TestAStreamedRunToolsThatLosesErrorsIsRejectedUnsent(t *testing.T) {
+	const tools = `"tools": [{"type": "function"}]`
+	for _, tc := range []struct {
+		version, helper, body string
+		rejected              bool
+	}{
+		{"7.4.0", "runTools", `{"stream": true, ` + tools + `}`, true},
+		{"7.5.0", "runTools", `{"stream": true, ` + tools + `}`, false},
+		{"7.4.0", "stream", `{"stream": true, ` + tools + `}`, false},
+		{"7.4.0", "runTools", `{` + tools + `}`, false},
+		{"7.4.0", "runTools", `{"stream": true, "tools": []}`, false},
+	} {
+		c := &canned{contentType: chat.StreamType, body: func() io.Reader { return strings.NewReader(oneEvent) }}
+		status, got, _ := post(t, c, func(r *http.Request) {
+			r.Header.Set("X-Stainless-Lang", "js")
+			r.Header.Set("X-Stainless-Package-Version", tc.version)
+			r.Header.Set("X-Stainless-Helper-Method", tc.helper)
+			r.Body, r.ContentLength = io.NopCloser(strings.NewReader(tc.body)), int64(len(tc.body))
+		})
+		if (status == http.StatusBadRequest && strings.Contains(got, "upgrade the SDK")) != tc.rejected || (c.asked == 0) != tc.rejected {
+			t.Errorf("%+v: got %d, %q", tc, status, got)
 		}
 	}
 }
