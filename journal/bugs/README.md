@@ -7,6 +7,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [allof-as-object-crashes-server](allof-as-object-crashes-server.md): An `allOf` that was an object crashed the model server
 - [allof-forces-the-answer](allof-forces-the-answer.md): An `allOf` of several objects forced another answer than the model's
 - [allof-makes-any-value-an-object](allof-makes-any-value-an-object.md): An `allOf` of anything but objects could only be `{}`
+- [ansi-file-is-misread](ansi-file-is-misread.md): A file that was not UTF-8 was misread in silence
 - [answer-loses-its-first-space](answer-loses-its-first-space.md): An answer lost its first white space under a template with reasoning
 - [answers-break-with-no-fault](answers-break-with-no-fault.md): Answers broke under load with no fault
 - [any-value-becomes-object](any-value-becomes-object.md): A value of any type could only be an object
@@ -108,6 +109,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [early-photo-fails-question](early-photo-fails-question.md): An early photo made questions fail
 - [early-photo-restarts-at-20-s](early-photo-restarts-at-20-s.md): An early photo's upload started again at 20 s
 - [early-spender-shows-only-one-disk](early-spender-shows-only-one-disk.md): A spender that was there when two old ledger disks started showed only the one that it reached
+- [ed25519-jwt-signs-out](ed25519-jwt-signs-out.md): A JWT that says `Ed25519` signed its user out
 - [edited-history-draws-again](edited-history-draws-again.md): A chat whose history the app edited drew again at every turn
 - [embedding-dimensions](embedding-dimensions.md): `dimensions` was ignored
 - [embedding-holds-up-chats](embedding-holds-up-chats.md): One small embedding made every new chat wait
@@ -265,6 +267,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [lost-disks-take-names-of-releases](lost-disks-take-names-of-releases.md): A reclaim or a restore forgot the name of every release
 - [lost-packet-is-taken-for-silence](lost-packet-is-taken-for-silence.md): Over QUIC, the wait for a lost packet was taken for silence
 - [lost-replies-cost-quota](lost-replies-cost-quota.md): Lost replies cost quota
+- [lost-zone-freezes-answers](lost-zone-freezes-answers.md): A lost zone froze answers for 16 s
 - [lying-gateway-evicts-survivors](lying-gateway-evicts-survivors.md): With most seats dead, one gateway could evict the survivors
 - [machine-replaced-in-upgrade-accepted](machine-replaced-in-upgrade-accepted.md): A machine that was replaced during an upgrade was still accepted
 - [machines-from-wrong-secrets](machines-from-wrong-secrets.md): `provision machines` handed out retired keys
@@ -394,6 +397,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [page-states-wrong-times](page-states-wrong-times.md): The monitor's page gave bounds as times
 - [page-stays-red-after-dip](page-stays-red-after-dip.md): The monitor's page did not say that a dip was over
 - [part-goes-to-the-next-node](part-goes-to-the-next-node.md): A part went to a seat's next node, while the former waited for it
+- [path-check-skips-full-size](path-check-skips-full-size.md): The relay's check of a new path was never full-sized
 - [pattern-drops-schema](pattern-drops-schema.md): A `\d` in a pattern made llama.cpp drop the whole schema
 - [paused-leader-strands-witness](paused-leader-strands-witness.md): A leader that was paused through a restore stranded a witness
 - [peer-restart-voids-old-disk](peer-restart-voids-old-disk.md): A peer's restarts let a disk that had been made good void its shard
@@ -464,6 +468,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [replica-that-never-joined-reuses-a-term](replica-that-never-joined-reuses-a-term.md): A log replica that had never joined reused a lost term
 - [reserves-were-free](reserves-were-free.md): A changed client got more than its quota, every day
 - [responses-mislays-tool-results](responses-mislays-tool-results.md): The Responses API swapped or emptied tools' results
+- [responses-usage-lacks-a-count](responses-usage-lacks-a-count.md): The Responses API's usage lacked a count
 - [restart-before-voiding-forgets-a-refill](restart-before-voiding-forgets-a-refill.md): A ledger replica that restarted before it had voided forgot why it must
 - [restart-clears-a-doubted-view](restart-clears-a-doubted-view.md): A restart made a phone with a slow clock trust a view that it had doubted
 - [restart-forgets-former-witness](restart-forgets-former-witness.md): A restart in the middle of replacing a witness stalled the log

@@ -42,6 +42,8 @@ func TestErrorsNameFileAndKey(t *testing.T) {
 		`{"wait": 10}`:                          `key "wait": found a JSON number, want a string`,
 		`{"pair": [1, 2, 3]}`:                   `key "pair": found 3 items, want 2`,
 		"{\n  \"name\": \"a\",\n}":              `line 3: not JSON`,
+		"{\n\"name\": \"G\xe4ste\"}":            `line 2 is not UTF-8`,
+		"\xff\xfe\"\x00\x3d\xd8\"\x00":          `the UTF-16 text holds half a character`,
 		`{"name": "a"} {}`:                      `line 1: not JSON`,
 		``:                                      `line 1: not JSON`,
 		`{}`:                                    `key "name" is missing`,

@@ -85,7 +85,7 @@ func (a *Account) readFile() {
 		AccountToken string `json:"account_token"`
 	}
 	data, _ := os.ReadFile(a.File)
-	text, _ := config.Text(data)
+	text, _ := config.Text(data) // A JWT is ASCII.
 	if json.Unmarshal(text, &device) == nil && device.AccountToken != "" && device.AccountToken != a.inFile {
 		a.inFile, a.newest = device.AccountToken, device.AccountToken
 	}

@@ -117,8 +117,8 @@ func (m *Model) Option(names ...string) (value string) {
 // ModelOf returns the model that a node's configuration names, or nil. What else a configuration may be is the node's affair.
 func ModelOf(nodeConfig []byte) *Model {
 	var parsed struct{ Model *Model }
-	text, err := config.Text(nodeConfig)
-	if err != nil || json.Unmarshal(text, &parsed) != nil {
+	text, _ := config.Text(nodeConfig) // Earlier releases logged text that is not UTF-8, and their nodes still need their models.
+	if json.Unmarshal(text, &parsed) != nil {
 		return nil
 	}
 	return parsed.Model

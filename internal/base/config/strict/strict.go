@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 	"unicode/utf16"
+	"unicode/utf8"
 )
 
 // A Duration is written as a string with a unit, such as "10m" or "250ms".
@@ -57,7 +59,8 @@ func Decode(name string, data []byte, v any, adjustments ...func()) error {
 	return nil
 }
 
-// Text returns a text file's content as UTF-8 with no byte order mark.
+// Text returns a text file's content as UTF-8 with no byte order mark. If the file is neither UTF-8 nor UTF-16, it returns
+// an error, and beside it the content with each bad sequence replaced, for callers that read only the ASCII in it.
 func Text(data []byte) ([]byte, error) {
 	var order binary.ByteOrder
 	switch {
@@ -66,7 +69,7 @@ func Text(data []byte) ([]byte, error) {
 	case bytes.HasPrefix(data, []byte{0xfe, 0xff}):
 		order = binary.BigEndian
 	default:
-		return bytes.TrimPrefix(data, []byte("\ufeff")), nil
+		return valid(bytes.TrimPrefix(data, []byte("\ufeff")))
 	}
 	if len(data)%2 != 0 {
 		return nil, errors.New("the UTF-16 text ends in half a character")
@@ -75,5 +78,16 @@ func Text(data []byte) ([]byte, error) {
 	for i := range units {
 		units[i] = order.Uint16(data[2+2*i:])
 	}
-	return []byte(string(utf16.Decode(units))), nil
+	text := utf16.Decode(units)
+	if !slices.Equal(utf16.Encode(text), units) {
+		return []byte(string(text)), errors.New("the UTF-16 text holds half a character")
+	}
+	return []byte(string(text)), nil
+}
+
+func valid(text []byte) ([]byte, error) {
+	if line := slices.IndexFunc(bytes.Split(text, []byte("\n")), func(l []byte) bool { return !utf8.Valid(l) }); line >= 0 {
+		return []byte(string(bytes.Runes(text))), fmt.Errorf("line %d is not UTF-8; save the file as UTF-8", line+1)
+	}
+	return text, nil
 }
