@@ -33,9 +33,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | llama.cpp alters answers, and forbids values | `model.LlamaAltersAnswersWhoseCallsOnlyItCanRead` | [Attempts](bugs/server-read-calls-alter-answers.md) |
 | No further properties | `schema.AnObjectGetsNoFurtherPropertyUnlessItSaysSo` | [Attempt](bugs/open-object-never-ends.md) |
 | `--reasoning-format none` | `model.ASchemaStopsUnpartedReasoningThatEndsInSeveralMarks` | [The rest of a fix](bugs/schema-stops-unparted-reasoning.md) |
-| An old `runTools` | "a failure in a later round of runTools throws" in `interop/npm/cuts.test.js` | [The rest of a fix](sdks-that-lose-errors.md) |
-| A further hop of HTTP/1.0 | `proxy.AFurtherHopOfHTTP10PassesACutAnswerForWhole` | [The proxy cannot see it](streams-over-http-1.0.md) |
-| An old leader forgets a restore | `plan.ALeaderOfTheLastReleaseForgetsARestore` | It ends with the upgrade |
 | A token past a call's mark | `model.AModelsOwnTokenPastAMarkCrashesLlama`, script `token-past-trigger` | [The rest of a fix](bugs/token-past-trigger-crashes-server.md) |
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | Script `browser-loses-two-relays` | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
@@ -122,6 +119,8 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A restored `Storage` | [It looks like a gateway that lies](bugs/own-storage-can-be-sent-to-issuer.md) | `scenario.ARestoreOfEveryRecordRefillsTheBudget` |
 | A quota that ends while an issuer is down | [That issuer may hold credit](bugs/doubt-was-quota-exceeded.md) | |
 | SDKs that end quietly, llama.cpp's caches, stock nginx | [Other programs](sdks-that-lose-errors.md) | `interop.NginxShowsAGatewayThePhonesTreeSize` |
+| A further hop of HTTP/1.0 that writes no `Via` | [The proxy gets the same bytes either way](streams-over-http-1.0.md) | `proxy.AFurtherHopOfHTTP10PassesACutAnswerForWhole` |
+| A restore that a leader of `68e117b` forgot | That release stored the fleet as never restored, and no later one can tell. It can no longer run beside ours | `plan.ALeaderOfTheLastReleaseForgetsARestore` |
 | A release that writes garbage, slow questions | Only its author knows a right answer, and [a slowed server looks sick](bugs/test-ends-an-answer.md) | |
 | `touch` | [It looks like a write that was undone](bugs/touch-hides-a-mapped-write.md) | |
 | One model server with no room for a second | Its answers must finish first, or break | |
