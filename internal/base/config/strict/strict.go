@@ -69,25 +69,19 @@ func Text(data []byte) ([]byte, error) {
 	case bytes.HasPrefix(data, []byte{0xfe, 0xff}):
 		order = binary.BigEndian
 	default:
-		return valid(bytes.TrimPrefix(data, []byte("\ufeff")))
-	}
-	if len(data)%2 != 0 {
-		return nil, errors.New("the UTF-16 text ends in half a character")
+		data = bytes.TrimPrefix(data, []byte("\ufeff"))
+		if line := slices.IndexFunc(bytes.Split(data, []byte("\n")), func(l []byte) bool { return !utf8.Valid(l) }); line >= 0 {
+			return []byte(string(bytes.Runes(data))), fmt.Errorf("line %d is not UTF-8; save the file as UTF-8", line+1)
+		}
+		return data, nil
 	}
 	units := make([]uint16, len(data)/2-1)
 	for i := range units {
 		units[i] = order.Uint16(data[2+2*i:])
 	}
 	text := utf16.Decode(units)
-	if !slices.Equal(utf16.Encode(text), units) {
+	if len(data)%2 != 0 || !slices.Equal(utf16.Encode(text), units) {
 		return []byte(string(text)), errors.New("the UTF-16 text holds half a character")
 	}
 	return []byte(string(text)), nil
-}
-
-func valid(text []byte) ([]byte, error) {
-	if line := slices.IndexFunc(bytes.Split(text, []byte("\n")), func(l []byte) bool { return !utf8.Valid(l) }); line >= 0 {
-		return []byte(string(bytes.Runes(text))), fmt.Errorf("line %d is not UTF-8; save the file as UTF-8", line+1)
-	}
-	return text, nil
 }
