@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +20,6 @@ import (
 
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/node/model/schema"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/schematest"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -159,20 +157,15 @@ func TestLlamaLetsAModelWriteEachValidValueUnchanged(t *testing.T) {
 	asCall := func(value string) string {
 		return "<tool_call>\n" + `{"name": "f", "arguments": ` + value + "}\n</tool_call>"
 	}
-	withID := func(value string) string {
-		return `<tool_call>{"name": "f", "arguments": ` + compact(value) + `, "id": "a"}</tool_call>`
-	}
-	var schemas, values, plain, withTags, withIDs []string
+	var schemas, values, plain, withTags []string
 	for seed := range *schemaSeeds {
 		s, value := schematest.Generator{Rand: rand.New(rand.NewPCG(seed, 51))}.Example()
 		schemas, values = append(schemas, s), append(values, value)
-		plain, withTags, withIDs = append(plain, value, asCall(value)), append(withTags, asTags(value)), append(withIDs, withID(value))
+		plain, withTags = append(plain, value, asCall(value)), append(withTags, asTags(value))
 	}
-	// The prompt shows only a tool's name, since the largest schemas would fill the context.
-	brief := func(call string) string {
-		return strings.Replace(templateWith(call, ""), "t | tojson", "t.function.name", 1)
-	}
-	inJSON, tagged, byServer := speakerOf(t, brief(jsonCall), plain), speakerOf(t, brief(taggedCall), withTags), speakerOf(t, brief(callWithID), withIDs)
+	// The largest schemas would fill the usual context.
+	inJSON := speakerOf(t, templateWith(jsonCall, ""), plain, "--ctx-size", "32768")
+	tagged := speakerOf(t, templateWith(taggedCall, ""), withTags, "--ctx-size", "32768")
 	for seed, value := range values {
 		for _, field := range []string{`"json_schema":` + schemas[seed], `"response_format":{"type":"json_object"}`} {
 			if got, err := inJSON.means(t, field, value); err != nil || got.Text() != value {
@@ -185,15 +178,8 @@ func TestLlamaLetsAModelWriteEachValidValueUnchanged(t *testing.T) {
 				t.Fatalf("seed %d: under %s\n%s came as\n%s: %v", seed, tool, call, argumentsOf(got), err)
 			}
 		}
-		if !beyondLlamasNumbers.MatchString(value) {
-			if got, err := byServer.means(t, strictTool(schemas[seed])+`,"tool_choice":"required"`, withID(value)); err != nil || argumentsOf(got) != compact(value) {
-				t.Fatalf("seed %d: under %s\n%s came from the server's own parser as\n%s: %v", seed, tool, value, argumentsOf(got), err)
-			}
-		}
 	}
 }
-
-var beyondLlamasNumbers = regexp.MustCompile(`\d{16}|[eE][+-]0`)
 
 // A validCase is a schema, and one value in each order of its properties.
 type validCase struct {
@@ -272,55 +258,6 @@ func TestLlamaLetsAModelWriteTheValidCasesOfThePublicSuite(t *testing.T) {
 	tryValidCases(t, cases)
 }
 
-func TestANumberThatLlamasOwnGrammarMayHaveCutFailsTheCall(t *testing.T) {
-	call := func(number string) string {
-		return `<tool_call>{"name": "f", "arguments": {"d":` + number + `}, "id": "a"}</tool_call>`
-	}
-	s := speakerOf(t, templateWith(callWithID, ""), []string{call("5e-0"), call("1234567890123456"), call(`"5e-0"`)})
-	for number, want := range map[string]error{"5e-0": problem.Rejected, "1234567890123456": problem.Rejected, `"5e-0"`: nil} {
-		if got, err := s.means(t, strictTool(`{"type":"object"}`), call(number)); !errors.Is(err, want) {
-			t.Errorf("%s gave %s, %v", number, argumentsOf(got), err)
-		}
-	}
-}
-
-func TestANumberInThePlaceOfAForbiddenGroupOfDigitsFailsTheCall(t *testing.T) {
-	const head, tail = `<tool_call>{"name": "f", "arguments": {"d":`, `}, "id": "a"}</tool_call>`
-	// The model writes a start, and then the first of two ends that the grammar allows. If that is the second, the number has changed.
-	cases := []struct {
-		start, first, second string
-		changed              bool
-	}{
-		{"2e-", "05", "4", true},
-		{"0.123456789012345", "678", "", true},
-		{"12345678901234", "567", "", true},
-		{"1234567890", "123", "", false},
-		{"0.000", "02", "", false},
-		{`"2e-`, `05"`, `4"`, false},
-	}
-	texts := []string{"05"}
-	for _, c := range cases {
-		texts = append(texts, head+c.start, c.first+tail, c.second+tail)
-	}
-	s := speakerOf(t, templateWith(callWithID, ""), texts)
-	for _, c := range cases {
-		bias := map[int]int{s.tokenOf(head + c.start): 240, s.tokenOf(c.first + tail): 180, s.tokenOf(c.second + tail): 120, endToken: 60}
-		got, err := s.answers(t, bias, chatOf("q", `"temperature":0,"repeat_penalty":10,"tool_choice":"required",`+strictTool(`{"type":"object"}`)))
-		if c.changed && !errors.Is(err, errForcedNumber) || !c.changed && (err != nil || argumentsOf(got) != `{"d":`+c.start+c.first+"}") {
-			t.Errorf("%s gave %s, %v", c.start+c.first, argumentsOf(got), err)
-		}
-	}
-}
-
-func TestAModelThatWritesSingleDigitsKeepsItsExponentsAndLongNumbers(t *testing.T) {
-	const arguments = `{"d":[2e-5,0.123456789012345]}`
-	const call = `<tool_call>{"name": "f", "arguments": ` + arguments + `, "id": "a"}</tool_call>`
-	s := speakerOf(t, templateWith(callWithID, ""), []string{call})
-	if got, err := s.means(t, strictTool(`{"type":"object"}`), call); err != nil || argumentsOf(got) != arguments {
-		t.Errorf("it gave %s, %v", argumentsOf(got), err)
-	}
-}
-
 func TestTheNodeReadsCallsInEachTemplatesForm(t *testing.T) {
 	const arguments = `{"dose":5e-05,"note":" a"}`
 	for template, call := range map[string]string{
@@ -385,15 +322,6 @@ func TestAStopStringThatCutsACallAfterItsMarkFailsTheAnswer(t *testing.T) {
 	}
 }
 
-func TestLogprobsThatWouldNotMatchTheAnswerAreRefused(t *testing.T) {
-	s := speakerOf(t, templateWith(callWithID, ""), []string{".5 mg"})
-	for messages, fields := range map[string]string{begunWith("Take 1"): `"n":1`, hello: `"stop":" mg"`} {
-		if got, err := s.meansAfter(t, messages, strictTool("{}")+`,"logprobs":true,`+fields, ".5 mg"); !errors.Is(err, problem.Rejected) {
-			t.Errorf("after %s, with %s: got %q, %v", messages, fields, got.Text(), err)
-		}
-	}
-}
-
 func TestACallThatGivesAnArgumentTwiceFails(t *testing.T) {
 	const text = "<tool_call>\n" + `{"name": "f", "arguments": {"dose":5,"dose":50}}` + "\n</tool_call>"
 	s := speakerOf(t, templateWith(jsonCall, ""), []string{text})
@@ -422,50 +350,18 @@ func TestAGrammarLeavesAModelItsReasoning(t *testing.T) {
 	}
 }
 
-func TestLlamasOwnGrammarAllowsAnEscapedSlash(t *testing.T) {
-	const arguments = `{"unit":"mg\/ml","all":[{"a":"\/\"\\\u00e9"},"\/",[],{}]}`
-	const call = `<tool_call>{"name": "f", "arguments": ` + arguments + `, "id": "a"}</tool_call>`
-	got, err := speakerOf(t, templateWith(callWithID, ""), []string{call}).means(t, strictTool(`{"type":"object"}`)+`,"tool_choice":"required"`, call)
-	if err != nil || argumentsOf(got) != compact(arguments) {
-		t.Errorf("it came as %s: %v", argumentsOf(got), err)
-	}
-}
-
-// pastTheMark is a token that ends a call's mark, and goes on as no call does.
-const pastTheMark = "<tool_call>?"
-
-func TestNoBiasCanPushATokenPastTheMarkOfACallThatLlamaBinds(t *testing.T) {
-	s := speakerOf(t, templateWith(callWithID, ""), []string{pastTheMark})
-	for choice, want := range map[string]error{"auto": problem.Rejected, "none": nil, "required": nil} {
-		fields := fmt.Sprintf(`%s,"tool_choice":%q,"max_tokens":20,"logit_bias":{"%d":100}`, strictTool("{}"), choice, s.tokenOf(pastTheMark))
-		if _, err := put(t, s.Engine, chat.Path, chatOf("q", fields)); !errors.Is(err, want) {
-			t.Fatalf("with the choice %s: %v", choice, err)
+func TestToolsWhoseCallsTheNodeCannotReadAreRefused(t *testing.T) {
+	// llama.cpp's own reader would abort the server at the first text, and drop the end of the second and the start of the third.
+	texts := []string{"<tool_call>?", "The sign is <to", "    return x"}
+	s := speakerOf(t, templateWith(callWithID, ""), texts)
+	for _, text := range texts {
+		for _, fields := range []string{`"tool_choice":"auto"`, `"tool_choice":"required"`, `"logprobs":true`} {
+			if got, err := s.means(t, strictTool("{}")+","+fields, text); !errors.Is(err, problem.Rejected) || !strings.Contains(err.Error(), errUnreadCalls.Error()) {
+				t.Errorf("with %s, %q came as %q: %v", fields, text, got.Text(), err)
+			}
+		}
+		if got, err := s.means(t, strictTool("{}")+`,"tool_choice":"none"`, text); err != nil || got.Text() != text {
+			t.Errorf("with no call allowed, %q came as %q: %v", text, got.Text(), err)
 		}
 	}
-}
-
-func TestKnownIssueAModelsOwnTokenPastAMarkCrashesLlama(t *testing.T) {
-	_, err := speakerOf(t, templateWith(callWithID, ""), []string{pastTheMark}).means(t, strictTool("{}"), pastTheMark)
-	known.Issue(t, errors.Is(err, errCrashed), "the question got %v", err)
-}
-
-func TestKnownIssueLlamaAltersAnswersWhoseCallsOnlyItCanRead(t *testing.T) {
-	const call = `<tool_call>{"name": "f", "arguments": {"mg\/ml":5}, "id": "a"}</tool_call>`
-	s := speakerOf(t, templateWith(callWithID, ""), []string{call, "The sign is ", "<to", "   ", " return x"})
-	t.Run("a slash in a name", func(t *testing.T) {
-		got, err := s.means(t, strictTool(`{"type":"object"}`)+`,"tool_choice":"required"`, call)
-		known.Issue(t, argumentsOf(got) != `{"mg/ml":5}`, "the call came as %s: %v", argumentsOf(got), err)
-	})
-	for name, words := range map[string][]string{"a token that only begins a mark": {"The sign is ", "<to"}, "an indentation": {"   ", " return x"}} {
-		t.Run(name, func(t *testing.T) {
-			got, err := s.says(t, strictTool(`{"type":"object"}`), words...)
-			known.Issue(t, err == nil && got.Text() != strings.Join(words, ""), "the words came as %q: %v", got.Text(), err)
-		})
-	}
-	t.Run("white space between tags", func(t *testing.T) {
-		tagged := speakerOf(t, templateWith(taggedCall, ""), []string{asTags(`{"v":" a"}`)})
-		tagged.dialect.llama.calls = nil
-		got, err := tagged.means(t, strictTool(`{"properties":{"v":{"type":"string"}}}`), tagged.texts...)
-		known.Issue(t, err == nil && argumentsOf(got) != `{"v":" a"}`, "the call came as %s: %v", argumentsOf(got), err)
-	})
 }

@@ -105,7 +105,7 @@ func TestAServerThatNoLongerReadsLongPromptsIsGivenUpAndDoesNotStart(t *testing.
 		if !s.askSteadily(t, long) {
 			t.Error("the node kept its server")
 		}
-		limit.Store(3000)
+		limit.Store(5000)
 		if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); !errors.Is(err, faultError) {
 			t.Errorf("the next node got %v", err)
 		}

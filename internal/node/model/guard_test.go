@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -94,7 +93,7 @@ func TestAChatThatIsGivenUpKeepsEmbeddingsOutUntilItHasItsSlot(t *testing.T) {
 	})
 }
 
-// A chat that is not streamed has no event before its end.
+// A chat that waits in the server has had no event yet.
 func TestAChatThatIsGivenUpEndsAsSoonAsTheServerLetsItGo(t *testing.T) {
 	for _, reading := range []time.Duration{0, 5 * time.Second} {
 		simulate(t, func(t *testing.T, s *standIn) {
@@ -113,31 +112,4 @@ func TestAChatThatIsGivenUpEndsAsSoonAsTheServerLetsItGo(t *testing.T) {
 			}
 		})
 	}
-}
-
-// This is expected to fail. The stand-in does as llama.cpp was seen to, while it streams another answer: it notices a hang-up only in a stream.
-func TestKnownIssueAChatThatIsNotStreamedOutlastsItsPhone(t *testing.T) {
-	var worked time.Duration
-	simulate(t, func(t *testing.T, s *standIn) {
-		s.dialect.llama = &llamaDialect{}
-		ended := make(chan time.Duration)
-		s.answer = func(_ http.ResponseWriter, r *http.Request, body string) {
-			began := time.Now()
-			if strings.Contains(body, `"stream":true`) {
-				<-r.Context().Done()
-			} else {
-				time.Sleep(time.Minute)
-			}
-			ended <- time.Since(began)
-		}
-		brief, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		body := chatOf("q", `"logprobs":true,"tools":[{"type":"function","function":{"name":"f"}}]`)
-		s.Answer(brief, &node.Question{Method: "POST", Path: chat.Path, Body: []byte(body)}, new(recorded))
-		worked = <-ended
-	})
-	if worked > time.Second {
-		t.Skip("expected to fail, and did: the server worked for", worked)
-	}
-	t.Error("the known issue is gone")
 }

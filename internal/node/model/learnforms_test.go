@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -39,7 +38,7 @@ func TestATemplateThatWrapsItsAnswersTakesASchema(t *testing.T) {
 	}
 }
 
-func TestAModelWhoseReasoningStaysInTheTextReasonsUnderAGrammar(t *testing.T) {
+func TestTheNodePartsReasoningThatItsServerWouldLeaveInTheText(t *testing.T) {
 	const value, call = `{"mg":5}`, `{"name": "f", "parameters": {"mg":5}}`
 	s := speakerOf(t, templateWith(bareCall, ""), []string{someThought + value, someThought + call}, "--reasoning-format", "none")
 	for fields, answer := range map[string]string{jsonMode: value, strictTool(`{"type":"object"}`) + `,"tool_choice":"required"`: call} {
@@ -47,26 +46,20 @@ func TestAModelWhoseReasoningStaysInTheTextReasonsUnderAGrammar(t *testing.T) {
 			t.Errorf("with %s: got %q and %s after %q: %v", fields, got.Text(), argumentsOf(got), got.Thought(), err)
 		}
 	}
-	if got, err := s.means(t, `"n":1`, someThought+value); err != nil || got.Text() != someThought+value {
+	if got, err := s.means(t, `"n":1`, someThought+value); err != nil || got.Text() != value || got.Thought() != "Hm." {
 		t.Errorf("with no grammar: got %q after %q: %v", got.Text(), got.Thought(), err)
 	}
 }
 
-func TestKnownIssueASchemaStopsUnpartedReasoningThatEndsInSeveralMarks(t *testing.T) {
+func TestAModelReasonsUnderASchemaThoughSeveralMarksEndItsReasoning(t *testing.T) {
 	const value, thought = `{"mg":5}`, "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant<|channel|>final<|message|>"
 	// These are gpt-oss's marks.
 	const template = `{%- for m in messages %}
 {%- if m.thinking %}{{ '<|start|>assistant<|channel|>analysis<|message|>' + m.thinking + '<|end|>' }}{% endif %}
 {{- '<|start|>' + m.role + ('<|channel|>final' if m.role == 'assistant' else '') + '<|message|>' + (m.content or '') + '<|end|>' }}
 {%- endfor %}{% if add_generation_prompt %}{{ '<|start|>assistant' }}{% endif %}`
-	const habit = `root ::= "<|channel|>final<|message|>" [a-z]{60}`
-	start := func(format string) speaker {
-		return speakerOf(t, template, []string{thought + value, value}, "--grammar", habit, "--reasoning-format", format)
+	s := speakerOf(t, template, []string{thought + value}, "--grammar", `root ::= "<|channel|>final<|message|>" [a-z]{60}`)
+	if got, err := s.means(t, jsonMode, thought+value); err != nil || got.Thought() != "Hm." || got.Text() != value {
+		t.Errorf("got %q after %q: %v", got.Text(), got.Thought(), err)
 	}
-	if got, err := start("deepseek").means(t, jsonMode, thought+value); err != nil || got.Thought() != "Hm." || got.Text() != value {
-		t.Fatalf("where the server parts the reasoning, got %q after %q: %v", got.Text(), got.Thought(), err)
-	}
-	s := start("none")
-	got, err := s.means(t, jsonMode, thought+value)
-	known.Issue(t, !strings.Contains(got.Thought()+got.Text(), "Hm."), "the model meant to reason, and got %q after %q: %v", got.Text(), got.Thought(), err)
 }

@@ -45,7 +45,10 @@ func startLlama(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, ho
 	if len(args) > 0 && args[0] == "--grammar" {
 		habit, args = args[:2], args[2:]
 	}
-	args = append(args, "--host", "{socket}", "--cache-ram", "0", "--slot-prompt-similarity", "0", "--parallel", "2", "--ctx-size", "8192", "--threads", "1", "--n-predict", "64")
+	if !slices.Contains(args, "--ctx-size") {
+		args = append(args, "--ctx-size", "8192")
+	}
+	args = append(args, "--host", "{socket}", "--cache-ram", "0", "--slot-prompt-similarity", "0", "--parallel", "2", "--threads", "1", "--n-predict", "64")
 	config := &launch.Model{Args: args, Files: []launch.File{{Path: "/"}}, Cache: cache}
 	ctx, cancel := context.WithCancel(t.Context())
 	server := exec.CommandContext(ctx, tinymodel.Server(t), slices.Concat(habit, config.Servers()[0].Args)...)
@@ -58,7 +61,8 @@ func startLlama(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, ho
 		cancel()
 	}()
 	t.Cleanup(func() { server.Process.Kill() })
-	e, err := Connect(ctx, launch.Boot{ModelSocket: socket}, config, 0)
+	// With "--reasoning-format none", which only a development fleet takes, the server acts as one that does not know a template's marks.
+	e, err := Connect(ctx, launch.Boot{ModelSocket: socket, Development: config.Option("--reasoning-format") == "none"}, config, 0)
 	return e, server.Dir, err
 }
 

@@ -16,7 +16,7 @@ import (
 // errStopped ends the reading of an answer that has come to a stop string. The server stops work when the node hangs up.
 var errStopped = errors.New("the answer has come to a stop string")
 
-// A stopper ends one answer's text before the first of some strings.
+// A stopper ends one answer's text before the first of some strings. It gets each event once the reasoning has been moved out of the text.
 type stopper struct {
 	stops []string
 	// held is the end of the text, which may begin a stop, and tokens are those that begin in it.
@@ -88,13 +88,13 @@ func appendLogprobs(to *chat.Logprobs, entries []jsontext.Value) *chat.Logprobs 
 // usageSoFar counts an answer's tokens up to one of llama.cpp's events. The server's own count would come only after the last.
 func usageSoFar(event []byte) *chat.Usage {
 	var in struct {
-		Timings struct {
+		Timings *struct {
 			Cached  int `json:"cache_n"`
 			Read    int `json:"prompt_n"`
 			Written int `json:"predicted_n"`
 		} `json:"timings"`
 	}
-	if json.Unmarshal(event, &in) != nil {
+	if json.Unmarshal(event, &in, jsontext.AllowInvalidUTF8(true)) != nil || in.Timings == nil {
 		return nil
 	}
 	t := in.Timings

@@ -23,14 +23,11 @@ type template struct {
 
 // These chats each have a place, %s, for a word that the template may leave out.
 const (
-	hello           = `{"role":"user","content":"a"}`
-	noArguments     = `{"type":"object","properties":{}}`
-	brokenArguments = `{"type":"object","properties":{"a":{"$ref":"#/none"}}}`
-	chatOfTools     = `{"messages":[` + hello + `],"tools":[{"type":"function","function":{"name":"%s","description":"a","parameters":` + noArguments + `}}]}`
-	upToCall        = `{"messages":[` + hello + `,{"role":"assistant","content":"","tool_calls":[{"id":"call00001","type":"function","function":{"name":"%s","arguments":"{}"}}]},`
-	oneTool         = `],"tools":[{"type":"function","function":{"name":"f","description":"a","parameters":` + noArguments + `}}]}`
-	chatOfCall      = upToCall + `{"role":"tool","tool_call_id":"call00001","content":"b"}` + oneTool
-	chatOfCallAlone = upToCall + hello + oneTool
+	hello       = `{"role":"user","content":"a"}`
+	noArguments = `{"type":"object","properties":{}}`
+	chatOfTools = `{"messages":[` + hello + `],"tools":[{"type":"function","function":{"name":"%s","description":"a","parameters":` + noArguments + `}}]}`
+	chatOfCall  = `{"messages":[` + hello + `,{"role":"assistant","content":"","tool_calls":[{"id":"call00001","type":"function","function":{"name":"%s","arguments":"{}"}}]},` +
+		`{"role":"tool","tool_call_id":"call00001","content":"b"}],` + trialTools + `}`
 	chatOfUser      = `{"messages":[{"role":"user","name":"%s","content":"a"}]}`
 	chatOfAssistant = `{"messages":[` + hello + `,{"role":"assistant","name":"%s","content":"a"},` + hello + `]}`
 )

@@ -52,20 +52,20 @@ func TestOnlyPlainChatsThatTheTemplateShowsWholeNeedNoOutline(t *testing.T) {
 	}
 }
 
-func TestLlamaIsOfferedNoToolsWhoseCallsItCannotRead(t *testing.T) {
+func TestLlamaIsOfferedNoToolsUnlessTheNodeReadsTheirCalls(t *testing.T) {
 	tools := `"max_tokens":1,"tools":[{"type":"function","function":{"name":"f"}}]`
-	for template, want := range map[string]error{
-		templateWith("", ""): problem.Rejected,
-		templateWith(`{{ raise_exception("no calls") }}`, ""): problem.Rejected,
+	for _, template := range []string{
+		templateWith("", ""),
+		templateWith(`{{ raise_exception("no calls") }}`, ""),
 		// The server knows LFM2's and LFM2.5's templates by these words, and has parsers of its own for them.
-		"List of tools: <|tool_list_start|>[<|tool_list_end|>" + templateWith("", ""): nil,
-		"List of tools: [" + templateWith("", ""):                                     nil,
+		"List of tools: <|tool_list_start|>[<|tool_list_end|>" + templateWith("", ""),
+		"List of tools: [" + templateWith("", ""),
 		// The server alone reads this form, which serves for one turn.
-		templateWith(callWithID, `{{ raise_exception("no results") if messages[-1].role == "tool" }}`): nil,
+		templateWith(callWithID, `{{ raise_exception("no results") if messages[-1].role == "tool" }}`),
 	} {
 		e := speakerOf(t, template, nil).Engine
-		if _, err := put(t, e, chat.Path, chatOf("q", tools)); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v, under %s", err, want, template)
+		if _, err := put(t, e, chat.Path, chatOf("q", tools)); !errors.Is(err, problem.Rejected) {
+			t.Errorf("got %v under %s", err, template)
 		}
 		if _, err := put(t, e, chat.Path, chatOf("q", tools+`,"tool_choice":"none"`)); err != nil {
 			t.Errorf("with no call allowed, got %v under %s", err, template)

@@ -402,3 +402,26 @@ func TestAnswersThatKeepTheRateGetEverySlot(t *testing.T) {
 		}
 	})
 }
+
+func TestAWithheldAnswerIsNotPassedOnOnceItHasFailed(t *testing.T) {
+	for ending, want := range map[string]error{
+		`data: {"error":{"code":500}}` + "\n\n": problem.EngineFailed,
+		"":                                      problem.EngineFailed,
+		ended("stop") + done:                    problem.Rejected,
+	} {
+		simulate(t, func(t *testing.T, s *standIn) {
+			s.spare.slots, s.spare.tokenTime = 2, time.Hour
+			other, _ := s.spare.enter(t.Context(), time.Hour, nil)
+			s.spare.noteToken(other)
+			s.spare.noteToken(other)
+			s.says(word("Take ") + word("two") + ending)
+			fields := `"stream":true`
+			if errors.Is(want, problem.Rejected) {
+				fields += "," + jsonMode
+			}
+			if a, err := put(t, s.Engine, chat.Path, chatOf("q", fields)); !errors.Is(err, want) || a.Len() > 0 {
+				t.Errorf("before %q, the phone got %q: %v", ending, a, err)
+			}
+		})
+	}
+}

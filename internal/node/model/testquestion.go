@@ -72,7 +72,7 @@ var (
 const padding = "word "
 
 // firstLongText is how many bytes the server must read before the node starts, if its context holds them.
-const firstLongText = 4 << 10
+const firstLongText = 8 << 10
 
 // noteRead notes that the server has answered a prompt with so many bytes of text.
 func (t *tester) noteRead(text int) {

@@ -77,6 +77,7 @@ func TestAnAnswerIsWhatLlamasModelWrote(t *testing.T) {
 			{[]string{"The sign is ", "<to"}, tools, "", "The sign is <to", "", "stop", 2, 3},
 			{[]string{call, "50", "}}\n</tool_call>"}, tools + `,"stop":"500"`, "", "", `{"mg":50}`, "tool_calls", 3, 4},
 			{[]string{"<think>", "\nHm.", "\n</", "think>\n", "\n  Yes"}, `"n":1`, "Hm.", "  Yes", "", "stop", 5, 6},
+			{[]string{"<think>", "\nHm.", "\n</think>\n\n", "Yes", "\nNo"}, `"stop":["\n","Hm"]`, "Hm.", "Yes", "", "stop", 4, 5},
 			{[]string{"<think>", "\nHm.", "\n</"}, `"max_tokens":3`, "Hm.\n</", "", "", "length", 3, 3},
 			{[]string{"Eat ", "<think>", "\nHm.", "</think>"}, `"n":1`, "", "Eat <think>\nHm.</think>", "", "stop", 4, 5},
 		},
@@ -199,8 +200,8 @@ func TestStopsAndReasoningDoNotDependOnWhereTokensEnd(t *testing.T) {
 			if i == len(tokens)-1 {
 				event.Choices[0].FinishReason = new("length")
 			}
-			stopped = stops.rewrite(event)
 			thoughts.rewrite(event)
+			stopped = stops.rewrite(event)
 			all.Add(event.Choices[0])
 		}
 		return all.Choice().Message.Thought() + "|" + all.Choice().Message.Text()
@@ -214,11 +215,12 @@ func TestStopsAndReasoningDoNotDependOnWhereTokensEnd(t *testing.T) {
 			return text
 		}
 		text, stop := strings.Repeat("<think>", dice.IntN(2))+some(12), some(3)
-		kept, _, _ := strings.Cut(text, stop)
-		want := read("\x00", []string{kept})
-		if !strings.HasPrefix(strings.TrimSpace(kept), "<think>") {
-			want = "|" + kept
+		thought, answer, _ := strings.Cut(read("\x00", []string{text}), "|")
+		if !strings.HasPrefix(strings.TrimSpace(text), "<think>") {
+			thought, answer = "", text
 		}
+		kept, _, _ := strings.Cut(answer, stop)
+		want := thought + "|" + kept
 		if got := read(stop, strings.Split(text, "")); got != want {
 			t.Fatalf("seed %d: %q up to %q gave %q, want %q", seed, text, stop, got, want)
 		}
@@ -250,7 +252,7 @@ func TestAMarkThatIsAControlTokenPartsReasoningFromTheAnswer(t *testing.T) {
 // The server counts reasoning by its marks' own tokens, and a grammar by their letters.
 func TestAMarkInOtherTokensEndsNoLlamaThatHasABudget(t *testing.T) {
 	texts := map[string]string{jsonMode: ".</think>\n\n{", strictTool("{}") + `,"tool_choice":"required"`: ".</think>\n\n<tool_call>{"}
-	s := speakerOf(t, templateWith(callWithID, `{{ '<think>\n' }}`), slices.AppendSeq([]string{"<think>", "</think>"}, maps.Values(texts)), "--reasoning-budget", "3")
+	s := speakerOf(t, templateWith(jsonCall, `{{ '<think>\n' }}`), slices.AppendSeq([]string{"<think>", "</think>"}, maps.Values(texts)), "--reasoning-budget", "3")
 	for fields, text := range texts {
 		if _, err := s.means(t, fields, text); errors.Is(err, problem.ModelFailed) || errors.Is(err, problem.EngineFailed) {
 			t.Fatalf("with %s: %v", fields, err)

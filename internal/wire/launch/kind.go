@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -84,6 +85,10 @@ func (m *Model) check() (Checked, error) {
 		// With no model, llama.cpp becomes a router, which starts other servers with options of its own.
 		if len(given["--model"]) == 0 {
 			return Checked{}, fmt.Errorf(`"model.args" must give %v --model`, c.Kind)
+		}
+		// The other formats leave reasoning in the answer's text, where a schema would forbid it and a stop string would end it.
+		if slices.ContainsFunc(given["--reasoning-format"], func(format string) bool { return format != "auto" && format != "deepseek" }) {
+			return Checked{}, errors.New(`remove --reasoning-format from "model.args": reasoning must come apart from the answer`)
 		}
 		return c, m.listsAll(llamaFiles(given))
 	}

@@ -51,6 +51,8 @@ func TestARefusalSaysWhatToChange(t *testing.T) {
 		modelWith(soundLlama + " --cache_ram 8192"):                             `remove "--cache_ram"`,
 		modelWith(soundLlama + " --cache-reuse 256"):                            `remove "--cache-reuse"`,
 		modelWith(soundLlama + " --slot-save-path /var"):                        `remove "--slot-save-path"`,
+		modelWith(soundLlama + " --reasoning-format none"):                      "remove --reasoning-format",
+		modelWith(soundLlama + " --reasoning-format deepseek-legacy"):           "remove --reasoning-format",
 		modelWith(soundLlama + " --context-shift"):                              `remove "--context-shift"`,
 		modelWith(soundLlama + " --spec-type ngram-mod"):                        `remove "--spec-type"`,
 		modelWith(soundLlama + " --lora-scaled /usr/share/a.gguf:1"):            `"model.files"`,

@@ -198,15 +198,9 @@ func TestAMarkBindsAModelOnlyWithALead(t *testing.T) {
 	}
 }
 
-func TestATemplateThatShowsNoNotesStillShowsWhatIsRequired(t *testing.T) {
-	if got := NewGrammar().Unbound(chat.Schema(`{"required":["b"],"properties":{"a":{},"b":{}}}`), Template{}); !strings.Contains(string(got), `"required":["b"]`) {
-		t.Errorf("got %s", got)
-	}
-}
-
-func TestATemplateThatWritesJSONShowsAllOfTheAppsSchemaUnchanged(t *testing.T) {
+func TestAToolsSchemaIsShownUnchanged(t *testing.T) {
 	const own = `{"required":["b"],"properties":{"a":{"type":"number"},"b":{"$ref":"#/$defs/b"}},"$defs":{"b":{"enum":[1]}}`
-	if got := NewGrammar().Unbound(chat.Schema(own+"}"), Template{ShowsNotes: true, WritesJSON: true}); !strings.HasPrefix(string(got), own) {
+	if got := NewGrammar().Shown(chat.Schema(own + "}")); string(got) != own+"}" {
 		t.Errorf("got %s", got)
 	}
 }
@@ -262,7 +256,7 @@ func FuzzSchema(f *testing.F) {
 		if _, err := decode([]byte(text)); bound(t, string(s)).matches(text) && err != nil && !strings.Contains(err.Error(), "duplicate") {
 			t.Fatalf("%s allows %q, which is not JSON", s, text)
 		}
-		if shown := NewGrammar().Unbound(s, Template{ShowsNotes: true}); !jsontext.Value(shown).IsValid() {
+		if shown := NewGrammar().Shown(s); !jsontext.Value(shown).IsValid() {
 			t.Fatalf("%s became %s", s, shown)
 		}
 	})
