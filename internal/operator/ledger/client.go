@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -227,6 +228,22 @@ func (c *Client) Covers(m *manifest.Manifest) bool {
 		}
 	}
 	return true
+}
+
+// Stopped returns the shards of m's token epoch in use, in the client's region, of which it reaches no voting quorum.
+func (c *Client) Stopped(m *manifest.Manifest) (stopped []uint16) {
+	known := c.known.Load()
+	for _, e := range c.Local(m).Ledger {
+		if e.Kind != manifest.Tokens || e.Number != m.Token.Epoch {
+			continue
+		}
+		for _, id := range e.Shards {
+			if s := known.shards[id]; s != nil && !s.quorum.Load() && !slices.Contains(stopped, id) {
+				stopped = append(stopped, id)
+			}
+		}
+	}
+	return stopped
 }
 
 // Spend spends the token whose signed content has the given hash. It returns nil
