@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/wire/envelope"
@@ -9,6 +10,15 @@ import (
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
+
+const (
+	// waitingCost is the least that a question is charged for waiting for its parts. It covers its goroutine and its heartbeats.
+	waitingCost = 64 << 10
+	// roomCheck is how often a node whose memory for answers is full looks for room.
+	roomCheck = 100 * time.Millisecond
+)
+
+var errTooManyWaiting = problem.New(problem.Busy, "the node has no room for another question that waits for its parts")
 
 // run takes a question from its envelope's end to the engine's.
 func (n *Node) run(ctx context.Context, u *upload, refusedAt nodestate.Load, a *answer) {
@@ -19,21 +29,21 @@ func (n *Node) run(ctx context.Context, u *upload, refusedAt nodestate.Load, a *
 		a.decline(problem.From(err))
 		return
 	}
-	q, output := u.question(), Answer(a)
+	q := u.question()
 	if size := uint64(u.turn.Keep); 0 < size && size <= uint64(len(q.Body)) {
 		if key, kept := n.history.keep(q.Body[:size]); kept {
-			output = withKept(a, envelope.Kept{Key: key, Life: n.history.life})
-			defer n.history.use(key.Handle()) // The chat is idle only once its answer has ended.
+			a.sayKept(envelope.Kept{Key: key, Life: n.history.life})
+			defer n.history.release(key.Handle())
 		}
 	}
-	a.conclude(n.infer(ctx, q, output))
+	a.conclude(n.infer(ctx, q, a))
 }
 
 // admit makes the question whole, if it has parts, and then waits for a slot.
 func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a *answer) error {
 	keys := u.parts()
 	if len(keys) > 0 {
-		parts, err := n.gather(ctx, keys, u.turn, a)
+		parts, err := n.gather(ctx, u, a)
 		if err != nil {
 			return err
 		}
@@ -47,6 +57,11 @@ func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a
 	if err := n.slots.acquire(ctx, refusedAt); err != nil {
 		return err // The parts and the history stay, for the phone may ask again.
 	}
+	if err := a.chunks.Reserve(time.Now()); err != nil {
+		n.slots.giveBack()
+		n.announceFull()
+		return err
+	}
 	for _, key := range keys {
 		n.parts.forget(key.ID)
 	}
@@ -56,8 +71,24 @@ func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a
 	return nil
 }
 
+// announceFull has gateways refuse questions, before their tokens are spent, until there is room for another answer.
+func (n *Node) announceFull() {
+	if n.full.Swap(true) {
+		return
+	}
+	go func() {
+		n.gateways.Announce()
+		for n.answers.Full(time.Now()) {
+			time.Sleep(roomCheck)
+		}
+		n.full.Store(false)
+		n.gateways.Announce()
+	}()
+}
+
 // gather returns a question's parts. The node's own copy of the history, if it has one, stands for those that hold the same.
-func (n *Node) gather(ctx context.Context, keys []envelope.PartKey, turn envelope.Turn, a *answer) ([]unpack.Part, error) {
+func (n *Node) gather(ctx context.Context, u *upload, a *answer) ([]unpack.Part, error) {
+	keys, turn := u.parts(), u.turn
 	var own []unpack.Part
 	if turn.HistoryParts > 0 {
 		if sealed := n.history.use(turn.History.Handle()); sealed != nil {
@@ -71,6 +102,12 @@ func (n *Node) gather(ctx context.Context, keys []envelope.PartKey, turn envelop
 	}
 	if len(keys) == 0 {
 		return own, nil
+	}
+	// A question can wait for minutes and holds no slot, so those that wait may take only half of the memory for questions.
+	if cost := max(u.charged, waitingCost); n.waiting.grow(0, cost) {
+		defer n.waiting.free(cost)
+	} else if !n.parts.allWhole(keys) {
+		return nil, errTooManyWaiting
 	}
 	defer n.claimParts()
 	sent, err := n.parts.await(ctx, keys, func(overdue bool) {

@@ -39,13 +39,14 @@ type answer struct {
 	cancel context.CancelFunc // the engine's
 	// resumable is false in version 1, where the answer ends with its one reader.
 	resumable bool
-	// linger is how long the phone has said that it may sleep.
+	// linger is how long the phone may sleep, if the node has granted that.
 	linger time.Duration
 
 	mu      sync.Mutex
 	changed sync.Cond // when output may be sealed again, or the answer has ended
 	chunks  *held.Answer[*answer]
 	head    bhttp.Response
+	fields  bhttp.Fields // the node's own, which follow the engine's in the head
 	pending []byte
 	next    func([]byte) ([]byte, bool)
 
@@ -63,6 +64,9 @@ func (a *answer) WriteHeader(status int, header http.Header) {
 	defer a.mu.Unlock()
 	a.head = bhttp.Response{Status: status, Header: FieldsOf(header)}
 }
+
+// addField tells the phone something in the answer's head. The caller holds the answer's lock.
+func (a *answer) addField(f bhttp.Field) { a.fields = append(a.fields, f) }
 
 func (a *answer) Write(p []byte) (int, error) {
 	if err := a.write(p, false); err != nil {
@@ -184,6 +188,7 @@ func (a *answer) flush(b *link.Batch, p []byte) {
 	plain := link.GetBuffer(0)
 	first := !a.started
 	if first {
+		a.head.Header = append(a.head.Header, a.fields...)
 		plain.B = a.head.AppendHead(plain.B, bhttp.Indeterminate)
 		a.started = true
 	}

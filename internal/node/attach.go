@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -52,8 +53,9 @@ type tick struct {
 // begin gives the answer its chunks and its first reader. The caller holds the answer's lock.
 func (a *answer) begin(chunks *held.Answer[*answer], r *reader) {
 	a.chunks, a.counter, a.leftAt, a.grid = chunks, r.counter, time.Now(), r.grid
-	if a.linger > 0 {
-		chunks.Linger(a.linger)
+	if a.linger > timing.ReaderWait && !chunks.Linger(a.linger) {
+		a.linger = 0
+		a.addField(layout.Linger(timing.ReaderWait))
 	}
 	if r.follow(chunks, a, 0) {
 		a.reader = r

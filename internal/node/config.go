@@ -7,7 +7,14 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/node/held"
 	"larchmere.example/blindlot/internal/wire/launch"
+)
+
+// These bounds keep sizes in bytes from overflowing.
+const (
+	maxSlots = 1 << 24
+	maxMiB   = 1 << 20
 )
 
 // Config is a node's measured configuration. Every key may be left out.
@@ -24,12 +31,12 @@ type Config struct {
 	// KeyRotation is how often the node makes a new key. It opens questions under
 	// the previous key too. The default is an hour.
 	KeyRotation config.Duration `json:"key_rotation,omitempty"`
-	// UploadMiB bounds the memory that questions take. The default is 256.
+	// UploadMiB bounds the memory that questions take. The default is Slots, and at least 256.
 	UploadMiB int `json:"upload_mib,omitempty"`
-	// AnswerMiB bounds the memory that sealed answers take while phones may resume them.
-	// The default is 64.
+	// AnswerMiB bounds the memory for answers that linger, or are larger than the size that a token is promised.
+	// The default is four times Slots, and at least 64. The promised sizes have memory of their own.
 	AnswerMiB int `json:"answer_mib,omitempty"`
-	// HistoryMiB bounds the memory that chats' sealed histories take. The default is 256, and 0 keeps none.
+	// HistoryMiB bounds the memory that chats' sealed histories take. The default is twice Slots, and at least 256. With 0 none is kept.
 	HistoryMiB *int `json:"history_mib,omitempty"`
 	// HistoryLife is how long the history of an idle chat is kept. The default is ten minutes.
 	HistoryLife config.Duration `json:"history_life,omitempty"`
@@ -56,13 +63,18 @@ func ParseConfig(data []byte) (Config, error) {
 	or(&c.Slots, 64)
 	or(&c.Queue, max(c.Slots/4, 16))
 	or(&c.Rounds, 10_000)
-	or(&c.UploadMiB, 256)
-	or(&c.AnswerMiB, 64)
-	c.HistoryMiB = cmp.Or(c.HistoryMiB, new(256))
+	or(&c.UploadMiB, max(c.Slots, 256))
+	or(&c.AnswerMiB, max(4*c.Slots, 64))
+	c.HistoryMiB = cmp.Or(c.HistoryMiB, new(min(max(2*c.Slots, 256), maxMiB)))
 	c.HistoryLife = config.Duration(c.HistoryLife.Or(10 * time.Minute))
 	c.Pace = config.Duration(c.Pace.Or(150 * time.Millisecond))
 	c.KeyRotation = config.Duration(c.KeyRotation.Or(time.Hour))
 	return c, c.Validate()
+}
+
+// answerLimits has room for an answer in each slot, and for more than as many again that have left theirs.
+func (c Config) answerLimits() held.Limits {
+	return held.Limits{Base: max(2*c.Slots+c.Queue, 64) * held.Promised, Extra: c.AnswerMiB << 20}
 }
 
 // Validate checks the keys that are set.
@@ -70,9 +82,11 @@ func (c Config) Validate() error {
 	switch {
 	case c.Slots < 0 || c.Queue < 0 || c.Rounds < 0 || c.AnswerMiB < 0:
 		return errors.New(`keys "slots", "queue", "rounds" and "answer_mib" cannot be negative`)
+	case max(c.Slots, c.Queue) > maxSlots || max(c.AnswerMiB, c.UploadMiB) > 4*maxSlots:
+		return errors.New(`keys "slots" and "queue" must be at most 16777216, and "answer_mib" and "upload_mib" at most four times that`)
 	case c.UploadMiB != 0 && c.UploadMiB < 64:
 		return errors.New(`key "upload_mib" must be at least 64, to hold the largest question`)
-	case c.HistoryMiB != nil && (*c.HistoryMiB < 0 || *c.HistoryMiB > 1<<20):
+	case c.HistoryMiB != nil && (*c.HistoryMiB < 0 || *c.HistoryMiB > maxMiB):
 		return errors.New(`key "history_mib" must lie between 0 and 1048576`)
 	case c.HistoryLife != 0 && (time.Duration(c.HistoryLife) < time.Second || time.Duration(c.HistoryLife) > time.Hour):
 		return errors.New(`key "history_life" must lie between 1s and 1h, after which an idle chat leaves its seat`)

@@ -2,64 +2,112 @@ package node
 
 import (
 	"container/list"
-	"maps"
-	"net/http"
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
+	"larchmere.example/blindlot/internal/wire/timing"
+)
+
+const (
+	// historyPromise is how long an idle history is safe from newer ones. That is as long as a later turn can take one round trip.
+	historyPromise = timing.GuardedAge
+	// Histories over largeHistory may together take half of the room, so that a few tokens cannot take it all.
+	largeHistory = 1 << 20
 )
 
 // histories keeps what chats' next turns will repeat. Each is sealed as a part, under a fresh key that the node sends
 // to the phone and does not keep, so it can be read again only when an envelope brings that key back.
-// The history that has been idle longest makes room for a new one.
+//
+// A history is safe while its answer runs, and for historyPromise afterwards. From then on, the one that has been idle longest
+// makes room for a new one. If none can, the new one is not kept, and its phone sends the next turn whole.
 type histories struct {
 	limit int
 	life  time.Duration
 
 	mu       sync.Mutex
 	used     int
-	byHandle map[envelope.Handle]*list.Element
-	idle     list.List // of each *history, the longest idle first
+	large    int // the share of used that large histories take
+	byHandle map[envelope.Handle]*history
+	idle     list.List // of each *history whose answer has ended, the longest idle first
 }
 
 func newHistories(c Config) *histories {
-	return &histories{limit: *c.HistoryMiB << 20, life: time.Duration(c.HistoryLife), byHandle: map[envelope.Handle]*list.Element{}}
+	return &histories{limit: *c.HistoryMiB << 20, life: time.Duration(c.HistoryLife), byHandle: map[envelope.Handle]*history{}}
 }
 
 type history struct {
 	handle envelope.Handle // of its key
 	sealed []byte          // never changes
+	place  *list.Element   // in idle, or nil
 	usedAt time.Time
 }
 
 func (h *history) cost() int { return cap(h.sealed) + partOverhead }
 
-// keep seals and stores content, and returns its key. It reports false if the content is more than all the room.
+func (h *history) largeCost() int {
+	if len(h.sealed) > largeHistory {
+		return h.cost()
+	}
+	return 0
+}
+
+// keep seals and stores content, and returns its key, or reports false if there is no room. The caller
+// releases the history when the answer has ended.
 func (s *histories) keep(content []byte) (envelope.Secret, bool) {
 	if len(content) > s.limit {
 		return envelope.Secret{}, false
 	}
 	key, sealed := layout.SealHistory(content)
 	h := &history{handle: key.Handle(), sealed: sealed}
-	if h.cost() > s.limit {
-		return envelope.Secret{}, false
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.used+h.cost() > s.limit {
-		s.drop(s.idle.Front())
+	if !s.makeRoom(h) {
+		return envelope.Secret{}, false
 	}
-	s.used += h.cost()
-	h.usedAt, s.byHandle[h.handle] = time.Now(), s.idle.PushBack(h)
+	s.used, s.large, s.byHandle[h.handle] = s.used+h.cost(), s.large+h.largeCost(), h
 	return key, true
 }
 
-func (s *histories) drop(place *list.Element) {
-	h := s.idle.Remove(place).(*history)
+// makeRoom drops histories whose promise has ended so that h fits. It drops none if that would not be enough.
+func (s *histories) makeRoom(h *history) bool {
+	over, largeOver := s.used+h.cost()-s.limit, s.large+h.largeCost()-s.limit/2
+	var victims []*history
+	for place, now := s.idle.Front(), time.Now(); over > 0 || largeOver > 0; place = place.Next() {
+		if place == nil {
+			return false
+		}
+		old := place.Value.(*history)
+		if now.Sub(old.usedAt) < min(historyPromise, s.life) {
+			return false
+		}
+		if over > 0 || old.largeCost() > 0 {
+			victims, over, largeOver = append(victims, old), over-old.cost(), largeOver-old.largeCost()
+		}
+	}
+	for _, old := range victims {
+		s.drop(old)
+	}
+	return true
+}
+
+func (s *histories) drop(h *history) {
+	if h.place != nil {
+		s.idle.Remove(h.place)
+	}
 	delete(s.byHandle, h.handle)
-	s.used -= h.cost()
+	s.used, s.large = s.used-h.cost(), s.large-h.largeCost()
+}
+
+// release starts a history's idle time.
+func (s *histories) release(handle envelope.Handle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h := s.byHandle[handle]; h != nil {
+		h.place, h.usedAt = s.idle.PushBack(h), time.Now()
+	}
 }
 
 // use returns a history's sealed chunks, or nil, and starts its idle time afresh.
@@ -67,46 +115,40 @@ func (s *histories) use(handle envelope.Handle) []byte {
 	s.expire(time.Now())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	place := s.byHandle[handle]
-	if place == nil {
+	h := s.byHandle[handle]
+	if h == nil {
 		return nil
 	}
-	s.idle.MoveToBack(place)
-	h := place.Value.(*history)
-	h.usedAt = time.Now()
+	if h.place != nil {
+		s.idle.MoveToBack(h.place)
+		h.usedAt = time.Now()
+	}
 	return h.sealed
 }
 
 func (s *histories) forget(handle envelope.Handle) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if place := s.byHandle[handle]; place != nil {
-		s.drop(place)
+	if h := s.byHandle[handle]; h != nil {
+		s.drop(h)
 	}
 }
 
 func (s *histories) expire(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.idle.Len() > 0 && now.Sub(s.idle.Front().Value.(*history).usedAt) >= s.life {
-		s.drop(s.idle.Front())
+	for s.idle.Len() > 0 {
+		h := s.idle.Front().Value.(*history)
+		if now.Sub(h.usedAt) < s.life {
+			return
+		}
+		s.drop(h)
 	}
 }
 
-// A keptAnswer adds the key of the kept history to whatever header the engine writes.
-type keptAnswer struct {
-	Answer
-	kept string
-}
-
-func withKept(a Answer, kept envelope.Kept) Answer {
-	a = keptAnswer{a, kept.String()}
-	a.WriteHeader(http.StatusOK, nil)
-	return a
-}
-
-func (a keptAnswer) WriteHeader(status int, header http.Header) {
-	with := http.Header{envelope.KeptField: {a.kept}}
-	maps.Copy(with, header)
-	a.Answer.WriteHeader(status, with)
+// sayKept gives the phone the key of its history, in the answer's head.
+func (a *answer) sayKept(kept envelope.Kept) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.addField(bhttp.Field{Name: envelope.KeptField, Value: kept.String()})
 }

@@ -33,11 +33,18 @@ func TestHistoriesEndByIdlenessAndStayWithinTheirMemory(t *testing.T) {
 		s := newHistories(must(ParseConfig([]byte(`{"history_mib": 1}`))))
 		busy, _ := s.keep(make([]byte, 100_000))
 		idle, _ := s.keep(make([]byte, 100_000))
+		s.release(busy.Handle())
+		s.release(idle.Handle())
 		for range 50 {
-			if s.keep(make([]byte, 100_000)); s.use(busy.Handle()) == nil || s.used > s.limit {
+			time.Sleep(20 * time.Second)
+			if key, kept := s.keep(make([]byte, 100_000)); kept {
+				s.release(key.Handle())
+			} else {
+				t.Fatal("no idle history made room")
+			}
+			if s.use(busy.Handle()) == nil || s.used > s.limit {
 				t.Fatalf("a chat in use was put out, or %d bytes are held", s.used)
 			}
-			time.Sleep(time.Second)
 		}
 		if _, kept := s.keep(make([]byte, s.limit)); kept || s.use(idle.Handle()) != nil {
 			t.Error("the idle chat stayed, or one that needs more than all the room did")
@@ -50,4 +57,32 @@ func TestHistoriesEndByIdlenessAndStayWithinTheirMemory(t *testing.T) {
 			t.Errorf("%d bytes outlived ten idle minutes", s.used)
 		}
 	})
+}
+
+func TestNoUserPushesOutAnothersHistory(t *testing.T) {
+	for _, size := range []int{100_000, 5 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newHistories(must(ParseConfig([]byte(`{"history_mib": 16}`))))
+			running, _ := s.keep(make([]byte, 1000))
+			time.Sleep(time.Hour)
+			recent, _ := s.keep(make([]byte, 1000))
+			s.release(recent.Handle())
+			time.Sleep(historyPromise - time.Second)
+			for range 2 * s.limit / size {
+				if key, kept := s.keep(make([]byte, size)); kept {
+					s.release(key.Handle())
+				}
+			}
+			if s.use(running.Handle()) == nil || s.use(recent.Handle()) == nil || s.used > s.limit {
+				t.Errorf("histories of %d bytes put out another's, or took %d bytes", size, s.used)
+			}
+			if _, kept := s.keep(make([]byte, largeHistory/2)); kept != (size > largeHistory) {
+				t.Errorf("beside histories of %d bytes, a new one was kept: %v", size, kept)
+			}
+			time.Sleep(historyPromise)
+			if _, kept := s.keep(make([]byte, size)); !kept || s.use(running.Handle()) == nil {
+				t.Errorf("histories of %d bytes did not give way once they had been idle", size)
+			}
+		})
+	}
 }

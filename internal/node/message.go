@@ -173,6 +173,9 @@ func (m *message) start(b *link.Batch) error {
 		a.begin(chunks, &m.reader)
 	}
 	a.mu.Unlock()
+	if errors.Is(err, held.ErrFull) {
+		n.announceFull()
+	}
 	if err != nil || work != a {
 		cancel()
 		m.discard()

@@ -29,9 +29,11 @@ type Node struct {
 	seat   nodeid.Seat
 	engine Engine
 
-	keyring  atomic.Pointer[keyring]
-	slots    slots
-	memory   budget
+	keyring atomic.Pointer[keyring]
+	slots   slots
+	memory  budget
+	// waiting counts the part of memory that questions hold while they wait for their parts.
+	waiting  budget
 	arrivals arrivals
 	answers  *held.Table[*answer]
 	parts    parts
@@ -41,6 +43,8 @@ type Node struct {
 	gateways link.Group
 	ports    ports
 	draining atomic.Bool
+	// full is set while answers has no room for another.
+	full atomic.Bool
 	// A stopping node has left once its address is free for the next, and vacated once it no longer needs its engine either.
 	// handOver says that the next node is waiting.
 	handOver, left, vacated event
@@ -61,11 +65,12 @@ func New(config Config, seat nodeid.Seat, engine Engine) *Node {
 	n.quoted, n.handOver, n.left, n.vacated = newEvent(), newEvent(), newEvent(), newEvent()
 	n.keyring.Store(&keyring{})
 	n.slots = slots{total: config.Slots, maxQueue: config.Queue, changed: n.gateways.Announce}
-	n.answers = held.NewTable[*answer](config.AnswerMiB << 20)
+	n.answers = held.NewTable[*answer](config.answerLimits())
 	n.parts = parts{limit: config.UploadMiB << 20 / 4, byID: map[envelope.PartID]*part{}}
 	n.history = newHistories(config)
 	n.gateways.State = n.State
 	n.memory.limit = int64(config.UploadMiB) << 20
+	n.waiting.limit = n.memory.limit / 2
 	return n
 }
 
@@ -104,6 +109,9 @@ func (n *Node) Health() launch.Health {
 func (n *Node) State() []byte {
 	ring := n.keyring.Load()
 	state := nodestate.State{Serving: ring.bundle != nil && !n.draining.Load(), Load: nodestate.Load(n.slots.level.Load()), Bundle: ring.bundle}
+	if n.full.Load() {
+		state.Load = nodestate.Packed
+	}
 	state.Vacated, state.Datagrams = n.left.isSet(), true
 	if state.Vacated {
 		state.Awaited = n.parts.awaited()

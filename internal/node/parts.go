@@ -199,6 +199,16 @@ func (s *parts) has(id envelope.PartID) bool {
 	return p != nil && (p.whole != nil || p.arriving > 0)
 }
 
+// allWhole reports whether a question with those parts would not have to wait.
+func (s *parts) allWhole(keys []envelope.PartKey) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slices.ContainsFunc(keys, func(key envelope.PartKey) bool {
+		p := s.byID[key.ID]
+		return p == nil || p.whole == nil
+	})
+}
+
 // awaited returns, in order, the marks of the parts that questions wait for.
 func (s *parts) awaited() (marks []nodestate.PartMark) {
 	s.mu.Lock()

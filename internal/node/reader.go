@@ -62,7 +62,7 @@ func (r *reader) pump(b *link.Batch, t tick) (sent bool) {
 		if !r.begun {
 			out = r.chunks.Head(out)
 		}
-		out, next, last, err := r.chunks.Read(out, r.next, bulk)
+		out, next, last, err := r.chunks.Read(out, r.next, bulk, time.Now())
 		buf.B = out
 		if err != nil {
 			r.reset(b, problem.From(err))

@@ -125,6 +125,13 @@ func (s *slots) release(held time.Duration) {
 	s.pass()
 }
 
+// giveBack releases a slot that was not used, and so says nothing of how long slots are held.
+func (s *slots) giveBack() {
+	s.mu.Lock()
+	defer s.unlock()
+	s.pass()
+}
+
 // resize changes the number of slots. Questions that hold one keep it.
 func (s *slots) resize(total int) {
 	s.mu.Lock()

@@ -1,6 +1,7 @@
 package held
 
 import (
+	"container/heap"
 	"slices"
 	"time"
 
@@ -20,11 +21,35 @@ const (
 // Head appends what precedes the chunks in every reply.
 func (a *Answer[W]) Head(dst []byte) []byte { return append(dst, a.head...) }
 
-// Linger says how long the answer's phone may sleep. If that is over timing.Retention, the finished answer is kept for timing.MaxLinger.
-func (a *Answer[W]) Linger(sleep time.Duration) {
-	a.table.mu.Lock()
-	defer a.table.mu.Unlock()
+// Reserve sets aside the Promised size for an answer whose question has got a slot, or fails with ErrFull.
+func (a *Answer[W]) Reserve(now time.Time) error {
+	t := a.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !a.named || a.sealer == nil || a.reserved == Promised {
+		return nil
+	}
+	t.expire(now)
+	home := t.room(a.inHome)
+	if home == nil {
+		return ErrFull
+	}
+	a.reserve(home)
+	return nil
+}
+
+// Linger asks that a new answer be kept for a phone that may sleep for so long, and reports whether the extra budget
+// has room for that. If the time is over timing.Retention, the finished answer is kept for up to timing.MaxLinger.
+func (a *Answer[W]) Linger(sleep time.Duration) (granted bool) {
+	t := a.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !a.named || !t.extra.fits(Promised) {
+		return false
+	}
 	a.linger = sleep
+	a.reserve(&t.extra)
+	return true
 }
 
 // Append seals the next flush of the answer, which is padding if content is empty. It does
@@ -54,19 +79,18 @@ func (a *Answer[W]) Fail(cause problem.Code, now time.Time) {
 }
 
 func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
-	for a.first < a.read && a.overKept() {
-		a.charge(-len(a.chunks[0]) - chunkOverhead)
-		a.chunks[0] = nil
-		a.chunks = a.chunks[1:]
-		a.first++
-	}
+	a.noteArrivals(now)
 	a.unread += len(sealed)
 	for len(sealed) > 0 {
 		n := firstChunkSize(sealed)
 		a.chunks = append(a.chunks, sealed[:n])
-		a.charge(n + chunkOverhead)
+		a.size += n + chunkOverhead
 		sealed = sealed[n:]
 	}
+	if last {
+		a.size += cap(a.spare)
+	}
+	a.trim()
 	if last {
 		a.end(now)
 	}
@@ -76,22 +100,8 @@ func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
 	a.table.expire(now)
 }
 
-// overKept reports whether the answer should give up a chunk that has been read. Long
-// answers do so before the table has to forget short ones.
-func (a *Answer[W]) overKept() bool {
-	read := a.size - a.unread
-	return !a.named || read > maxKept || (read > minKept && a.table.used > a.table.limit/2)
-}
-
-func (a *Answer[W]) charge(n int) {
-	a.size += n
-	if !a.forgotten {
-		a.table.used += n
-	}
-}
-
-// Unread returns the size of the chunks that no reader has been given. The table does not
-// bound that, so the caller stops appending when it is large.
+// Unread returns the size of the chunks that the newest reader has not been given. The table never drops
+// those, so the caller stops appending well before they reach the Promised size.
 func (a *Answer[W]) Unread() int {
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
@@ -101,22 +111,27 @@ func (a *Answer[W]) Unread() int {
 // Read appends the chunks from the one numbered from, until it has added about most bytes.
 // It returns the number of the chunk to read next, and whether the answer's last was among
 // them. The error is ErrNotHeld if the answer has stopped, or no longer keeps that chunk.
-func (a *Answer[W]) Read(dst []byte, from uint32, most int) (out []byte, next uint32, last bool, err error) {
+func (a *Answer[W]) Read(dst []byte, from uint32, most int, now time.Time) (out []byte, next uint32, last bool, err error) {
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
 	if a.stopped || !a.has(from) {
 		return dst, from, false, ErrNotHeld
 	}
-	rest, full := a.chunks[from-a.first:], len(dst)+most
+	rest, full, next := a.chunks[from-a.first:], len(dst)+most, from
 	for len(rest) > 0 && len(dst) < full {
 		dst = append(dst, rest[0]...)
 		rest = rest[1:]
-		from++
+		next++
 	}
-	for ; a.read < from; a.read++ {
-		a.unread -= len(a.chunks[a.read-a.first])
+	a.sent = max(a.sent, next)
+	if from <= a.read && a.read < next { // A reader that is further on has been replaced by a resume.
+		a.unread -= sizeOf(a.chunks[a.read-a.first : next-a.first])
+		a.read = next
+		if a.sealer == nil && !a.forgotten {
+			a.schedule(now)
+		}
 	}
-	return dst, from, len(rest) == 0 && a.sealer == nil, nil
+	return dst, next, len(rest) == 0 && a.sealer == nil, nil
 }
 
 // Stop ends an answer without its last chunk, and drops its chunks. Its secret and counter
@@ -139,20 +154,22 @@ func (a *Answer[W]) GiveWay(r envelope.Resume, now time.Time) {
 }
 
 func (a *Answer[W]) stop(now time.Time) {
-	a.charge(-a.size)
-	a.stopped, a.chunks, a.spare, a.unread = true, nil, nil, 0
+	a.stopped, a.chunks, a.spare, a.size, a.unread = true, nil, nil, 0, 0
 	a.end(now)
 }
 
+// end also takes an answer that has finished and is now stopped.
 func (a *Answer[W]) end(now time.Time) {
-	if a.sealer == nil {
-		return
+	if a.sealer != nil {
+		var none W
+		a.sealer, a.work, a.endedAt = nil, none, now
+		if a.named {
+			heap.Push(&a.table.ended, a)
+		}
 	}
-	a.charge(cap(a.spare))
-	var none W
-	a.sealer, a.work, a.endedAt = nil, none, now
-	if a.named {
-		a.table.ended = append(a.table.ended, a)
+	a.settle()
+	if !a.forgotten {
+		a.schedule(now)
 	}
 }
 

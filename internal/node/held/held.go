@@ -6,6 +6,8 @@
 // sends the reader the answer's Head, and what Answer.Read gives from the resume's offset on.
 //
 // An answer's chunks are sealed once, so every reader gets the very same bytes.
+//
+// A full table refuses new answers and extra time, and never drops what it has promised. memory.go has those rules.
 package held
 
 import (
@@ -23,6 +25,7 @@ var (
 	ErrNotHeld = problem.New(problem.NotHeld, "the node does not hold that answer")
 	ErrOld     = problem.New(problem.Replayed, "the node has obeyed this message, or a later one")
 	ErrTooFast = problem.New(problem.Overloaded, "the answer is being resumed too often")
+	ErrFull    = problem.New(problem.Busy, "the node has no room for another answer")
 
 	errWrongSecret = problem.New(problem.Malformed, "the resume does not belong to the envelope")
 )
@@ -33,35 +36,24 @@ const (
 	// A resume counts once more for each resumeBytes that it has sent again, up to maxResumeCost.
 	resumeBytes   = 64 << 10
 	maxResumeCost = 4 * time.Second
-	// maxKept bounds the chunks that one answer keeps after they have been read. It is
-	// more than the windows of the hops to a phone hold together.
-	maxKept = 8 << 20
-	// minKept is what an answer keeps of those however short of memory the table is.
-	minKept = 256 << 10
-	// An answer and a chunk are charged this much, apart from their bytes.
-	overhead      = 448
-	chunkOverhead = 64
 )
 
 // A Table holds a node's answers. The node keeps a value of type W, its work, beside
 // each. A Table and its answers are safe for concurrent use.
 type Table[W any] struct {
-	limit int
-
-	mu        sync.Mutex
-	answers   map[envelope.Handle]*Answer[W]
-	ended     []*Answer[W] // oldest first
-	lingering []*Answer[W] // likewise: those that have left ended, and are kept for phones that sleep
-	used      int
-	early     earlyCancels
+	mu      sync.Mutex
+	answers map[envelope.Handle]*Answer[W]
+	memory[W]
+	early earlyCancels
 	// readersUntil is the last moment at which some finished answer's phone is expected to resume it.
 	readersUntil time.Time
 }
 
-// NewTable returns a table that forgets ended answers early, oldest first, when it would
-// otherwise hold more than limit bytes.
-func NewTable[W any](limit int) *Table[W] {
-	return &Table[W]{limit: limit, answers: map[envelope.Handle]*Answer[W]{}}
+// NewTable returns an empty table.
+func NewTable[W any](limits Limits) *Table[W] {
+	t := &Table[W]{answers: map[envelope.Handle]*Answer[W]{}}
+	t.base.limit, t.extra.limit = limits.Base, limits.Extra
+	return t
 }
 
 // An Answer is one run of a question.
@@ -82,10 +74,15 @@ type Answer[W any] struct {
 	chunks    [][]byte                 // those that are kept, from the one numbered first
 	spare     []byte                   // empty, with room for the next chunks
 	first     uint32
-	read      uint32 // the number of chunks that some reader has been given
+	read      uint32 // the number of chunks that the newest reader has, or has been given
+	sent      uint32 // the most that any reader has been given
+	resumedAt uint32 // the highest offset that was obeyed
 	size      int    // of the chunks that are kept
-	unread    int    // of those that no reader has been given
-	forgotten bool   // the table no longer counts it, though a reader may still have it
+	unread    int    // of those from read on
+	// The chunks before arrived have most likely reached the phone. Those before marked had been read at markedAt.
+	arrived, marked uint32
+	markedAt        time.Time
+	account
 	stopped   bool
 	cancelled bool
 	linger    time.Duration
@@ -106,8 +103,7 @@ func (t *Table[W]) obey(r envelope.Resume, now time.Time) (_ *Answer[W], none W,
 	a := t.answers[r.Handle]
 	switch {
 	case a == nil && r.Kind == envelope.KindCancel:
-		t.early.add(r, now)
-		return nil, none, ErrNotHeld
+		return nil, none, t.early.add(r, now)
 	case a == nil || !a.secret.Made(r):
 		return nil, none, ErrNotHeld
 	case r.Counter <= a.counter || a.cancelled:
@@ -128,16 +124,34 @@ func (t *Table[W]) obey(r envelope.Resume, now time.Time) (_ *Answer[W], none W,
 		a.rested = now
 	}
 	a.rested = a.rested.Add(a.cost(r.Offset))
+	a.resume(r.Offset, now)
 	return a, a.work, nil
+}
+
+// resume counts the chunks from offset on as unread, since the phone has said that it lacks them.
+func (a *Answer[W]) resume(offset uint32, now time.Time) {
+	a.read, a.unread = offset, sizeOf(a.chunks[offset-a.first:])
+	a.arrived, a.marked, a.markedAt = offset, offset, now
+	if a.sealer == nil {
+		if offset > a.resumedAt {
+			a.keepFetching(now)
+		}
+		a.schedule(now)
+	}
+	a.resumedAt = max(a.resumedAt, offset)
+}
+
+func sizeOf(chunks [][]byte) (size int) {
+	for _, sealed := range chunks {
+		size += len(sealed)
+	}
+	return size
 }
 
 // cost returns how much of the limit on resumes is used by one from that chunk. The readers of a
 // finished answer do not end one another, so this bounds the memory that they hold on their way.
 func (a *Answer[W]) cost(offset uint32) time.Duration {
-	again := 0
-	for _, sealed := range a.chunks[offset-a.first : max(a.read, offset)-a.first] {
-		again += len(sealed)
-	}
+	again := sizeOf(a.chunks[offset-a.first : max(a.sent, offset)-a.first])
 	return min(time.Duration(1+again/resumeBytes)*timing.ResumeGap, maxResumeCost)
 }
 
@@ -155,7 +169,8 @@ func (a *Answer[W]) has(index uint32) bool {
 
 // Start begins an answer to a message whose envelope was paid for, had not been seen and
 // held the given secret. If another copy of the question has begun one meanwhile, Start is
-// Obey, and the work that it returns is not the one that it was given.
+// Obey, and the work that it returns is not the one that it was given. It fails with ErrFull if the table could not promise
+// another answer. The caller must call Reserve before the question reaches the engine.
 func (t *Table[W]) Start(r envelope.Resume, secret envelope.Secret, work W, now time.Time) (_ *Answer[W], _ W, err error) {
 	var none W
 	fromStart := r.Kind == envelope.KindRead && r.Offset == 0 && r.Nonce == envelope.Nonce{}
@@ -175,16 +190,28 @@ func (t *Table[W]) Start(r envelope.Resume, secret envelope.Secret, work W, now 
 	if old := t.answers[r.Handle]; old != nil && (!old.stopped || old.cancelled || r.Counter <= old.counter) {
 		return t.obey(r, now)
 	}
+	if t.room(0) == nil {
+		return nil, none, ErrFull
+	}
 	a := &Answer[W]{table: t, handle: r.Handle, secret: secret, nonce: sealer.Nonce(), head: sealer.TakeHead(), named: true}
 	a.work, a.sealer, a.counter = work, sealer, r.Counter
 	t.answers[r.Handle] = a
-	t.used += overhead
+	a.home, a.reserved = &t.base, promisedWaiting
+	a.settle()
 	return a, work, nil
 }
 
 // Unnamed begins an answer of version 1. It has one reader, and keeps no chunk that was read.
 func (t *Table[W]) Unnamed(sealer *envelope.ResponseSealer) *Answer[W] {
-	return &Answer[W]{table: t, head: sealer.TakeHead(), sealer: sealer, forgotten: true}
+	return &Answer[W]{table: t, head: sealer.TakeHead(), sealer: sealer, account: account{home: &t.base, forgotten: true}}
+}
+
+// Full reports whether Start would fail with ErrFull.
+func (t *Table[W]) Full(now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.expire(now)
+	return t.room(0) == nil
 }
 
 // ReadersUntil returns when every finished answer's phone will have had its time to resume, one that said it may sleep included.
@@ -204,55 +231,25 @@ func (t *Table[W]) expectReader(until time.Time) {
 func (t *Table[W]) Handles(since time.Time, most int) (handles []envelope.Handle) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	var finished []*Answer[W]
 	for handle, a := range t.answers {
 		if a.sealer != nil {
 			handles = append(handles, handle)
+		} else if !a.stopped && a.endedAt.After(since) {
+			finished = append(finished, a)
 		}
 	}
-	for _, a := range slices.Backward(t.ended) {
-		if !a.stopped && a.endedAt.After(since) {
-			handles = append(handles, a.handle)
-		}
+	slices.SortFunc(finished, func(a, b *Answer[W]) int { return b.endedAt.Compare(a.endedAt) })
+	for _, a := range finished {
+		handles = append(handles, a.handle)
 	}
 	return handles[:min(len(handles), most)]
 }
 
-// Expire forgets the answers whose time is up, and returns how many bytes the rest take.
+// Expire forgets the answers whose time is up, and returns how many bytes the rest take or have reserved.
 func (t *Table[W]) Expire(now time.Time) (used int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.expire(now)
-	return t.used
-}
-
-func (t *Table[W]) expire(now time.Time) {
-	t.early.expire(now)
-	for len(t.ended) > 0 && now.Sub(t.ended[0].endedAt) >= timing.Retention {
-		if a := takeOldest(&t.ended); a.linger > timing.Retention && !a.stopped {
-			t.lingering = append(t.lingering, a)
-		} else {
-			t.forget(a)
-		}
-	}
-	for len(t.lingering) > 0 && (t.used > t.limit || now.Sub(t.lingering[0].endedAt) >= timing.MaxLinger) {
-		t.forget(takeOldest(&t.lingering))
-	}
-	for len(t.ended) > 0 && t.used > t.limit {
-		t.forget(takeOldest(&t.ended))
-	}
-}
-
-func takeOldest[W any](queue *[]*Answer[W]) *Answer[W] {
-	a := (*queue)[0]
-	(*queue)[0] = nil
-	*queue = (*queue)[1:]
-	return a
-}
-
-func (t *Table[W]) forget(a *Answer[W]) {
-	t.used -= overhead + a.size
-	a.secret, a.forgotten = envelope.Secret{}, true
-	if t.answers[a.handle] == a {
-		delete(t.answers, a.handle)
-	}
+	return t.used()
 }

@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 var historySeeds = flag.Uint64("history-seeds", 4, "how many long chats meet random mishaps")
@@ -97,12 +98,15 @@ func (c *longChat) hit(what string, newBytes int) {
 }
 
 // crowdOut has another phone's chat take all of the room of a node that has that many MiB for histories.
+// It waits until each history's promise has ended, since no chat can push one out before that.
 func (c *longChat) crowdOut(mib int) {
+	time.Sleep(timing.GuardedAge)
 	other := newPhone(c.t, c.fabric, blindlot.MemoryStorage())
 	for _, letter := range []string{"a", "b"} {
 		if err := other.postChat("", chatOf("", strings.Repeat(letter, mib<<20*51/100))); err != nil {
 			c.t.Fatal(err)
 		}
+		time.Sleep(timing.GuardedAge + time.Second)
 	}
 }
 
@@ -136,8 +140,15 @@ func TestWhateverBefallsAChatTheModelIsAskedTheSameForOneToken(t *testing.T) {
 	mishaps := []mishap{
 		{"nine idle minutes", 0, func(*longChat, *fabrictest.Fabric) { time.Sleep(9 * time.Minute) }},
 		{"eleven idle minutes", 1, func(*longChat, *fabrictest.Fabric) { time.Sleep(11 * time.Minute) }},
-		{"an edit", 1, func(c *longChat, _ *fabrictest.Fabric) { c.messages[1] = says("assistant", time.Now().String()) }},
-		{"the app's restart", 1, func(c *longChat, _ *fabrictest.Fabric) { c.restart() }},
+		// These two orphan a history, beside which so small a node has no room for the next until its promise has ended.
+		{"an edit", 1, func(c *longChat, _ *fabrictest.Fabric) {
+			time.Sleep(timing.GuardedAge)
+			c.messages[1] = says("assistant", time.Now().String())
+		}},
+		{"the app's restart", 1, func(c *longChat, _ *fabrictest.Fabric) {
+			time.Sleep(timing.GuardedAge)
+			c.restart()
+		}},
 		{"a full node", 2, func(c *longChat, _ *fabrictest.Fabric) { c.crowdOut(1) }},
 		{"the node's restart", 2, func(_ *longChat, f *fabrictest.Fabric) { f.Restart() }},
 		{"a restart that looks like a new key", 2, func(c *longChat, f *fabrictest.Fabric) {

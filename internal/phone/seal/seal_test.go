@@ -45,7 +45,7 @@ func open(sealed []byte) (*envelope.RequestOpener, []byte) {
 }
 
 func TestAnAnswerIsTakenUpFromEveryChunk(t *testing.T) {
-	q, table, now := NewQuestion(0), held.NewTable[int](1<<20), time.Now()
+	q, table, now := NewQuestion(0), held.NewTable[int](held.Limits{Base: held.Promised}), time.Now()
 	must(q.Seal(recipient(), token.Token{}, Request{Head: askHead, Body: []byte("question")}, now))
 	m := q.Ask(false)
 	content := contentOf(m.Bytes())
@@ -61,7 +61,7 @@ func TestAnAnswerIsTakenUpFromEveryChunk(t *testing.T) {
 
 	var got []byte
 	for {
-		sealed, _, last, err := answer.Read(answer.Head(nil), m.Offset, 1)
+		sealed, _, last, err := answer.Read(answer.Head(nil), m.Offset, 1, now)
 		chunks := must(m.Opener().Open(must(sealed, err), last))
 		if len(chunks) != 1 || !q.Take(chunks[0]) || q.Take(chunks[0]) || q.Believes(m) {
 			t.Fatalf("chunk %d was not taken exactly once", m.Offset)
@@ -129,10 +129,10 @@ func TestNothingIsSealedToAnUnverifiedOrLapsedRecipient(t *testing.T) {
 func TestAFailureEndsAnAnswerAndIsNeverItsContent(t *testing.T) {
 	q, now := NewQuestion(0), time.Now()
 	m := q.Resume()
-	answer, _, err := held.NewTable[int](1<<20).Start(must(envelope.ParseResume(contentOf(m.Bytes()))), q.secret, 0, now)
+	answer, _, err := held.NewTable[int](held.Limits{Base: held.Promised}).Start(must(envelope.ParseResume(contentOf(m.Bytes()))), q.secret, 0, now)
 	must(answer, err).Append([]byte("half"), false, now)
 	answer.Fail("truncated", now)
-	sealed, _, last, err := answer.Read(answer.Head(nil), 0, 1<<20)
+	sealed, _, last, err := answer.Read(answer.Head(nil), 0, 1<<20, now)
 	chunks := must(m.Opener().Open(must(sealed, err), last))
 	if end := chunks[1]; string(chunks[0].Content) != "half" || end.Last || len(end.Content) > 0 || end.Failure.Code != "truncated" {
 		t.Errorf("got %v", chunks)

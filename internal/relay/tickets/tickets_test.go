@@ -186,3 +186,30 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullRecordRefusesNewTicketsAndForgetsNoUsedOne(t *testing.T) {
+	var c clock
+	keys := New(c.now)
+	keys.Rotate()
+	used, fresh := issued(t, keys), issued(t, keys)
+	if !takes(keys, used) {
+		t.Fatal("the first ticket was refused")
+	}
+	for _, held := range keys.held {
+		if len(held.used) > 0 {
+			for id := range uint64(maxUsed) {
+				keys.useOnce(held, keys.last, id)
+			}
+			if len(held.used) != maxUsed {
+				t.Errorf("%d tickets are remembered", len(held.used))
+			}
+		}
+	}
+	if takes(keys, used) || takes(keys, fresh) {
+		t.Error("a full record took a ticket")
+	}
+	c.pass(periodLength)
+	if keys.Rotate(); !takes(keys, issued(t, keys)) {
+		t.Error("a ticket of the next period was refused")
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 const trip = 60 * time.Millisecond
@@ -72,10 +73,12 @@ func (c *chatter) open(first string) (turn func() time.Duration) {
 	return turn
 }
 
-// crowdOut has other chats take all of the node's room.
+// crowdOut has other chats take all of the node's room. It waits until each history's promise has ended, since no chat can push one out before that.
 func (c *chatter) crowdOut() {
-	c.open(strings.Repeat("a", 530_000))
-	c.open(strings.Repeat("b", 530_000))
+	for _, letter := range []string{"a", "b"} {
+		time.Sleep(timing.GuardedAge + time.Second)
+		c.open(strings.Repeat(letter, 530_000))
+	}
 }
 
 func TestALaterTurnFitsInTheFirstFlightOfANewConnection(t *testing.T) {

@@ -57,9 +57,9 @@ const (
 	ReaderWait = 8 * time.Second
 	// MaxLinger is the longest that a question may ask for in place of that, and of Retention.
 	MaxLinger = 2 * time.Minute
-	// LateReaderWait is how long a node that has vacated its seat keeps its last answer, unless that asked to linger.
+	// LateReaderWait is the least that a node keeps an answer after sending its end, however full it is, and even if it has vacated its seat.
 	LateReaderWait = 10 * time.Second
-	// Retention is how long a node keeps a part, or an answer that has ended, if it has the memory.
+	// Retention is how long a node keeps a part, or an answer that has ended. It may drop an unpaid part or an answer that was read sooner.
 	Retention = time.Minute
 	// PartLife is how long a phone counts on a node to have the part that it uploaded.
 	PartLife = 40 * time.Second
