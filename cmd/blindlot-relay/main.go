@@ -30,7 +30,7 @@ func main() {
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	relay.Tune(ctx)
 	public := func(c relay.Config) serve.PublicTLS { return c.Public }
-	if err := daemon.Run(ctx, *file, time.Now, public, relay.Run); err != nil {
+	if err := daemon.Run(ctx, *file, daemon.ProcessEnv(time.Now), public, relay.Run); err != nil {
 		fmt.Fprintln(os.Stderr, "blindlot-relay:", err)
 		os.Exit(1)
 	}

@@ -15,9 +15,7 @@ func init() {
 		})
 		if role.Create != nil {
 			summary := fmt.Sprintf("Write the first state of a new cluster's %s machine; never for a replacement", role.Name)
-			registerWithConfig(string(role.Name)+" create", summary, func(_ context.Context, file string) error {
-				return role.Create(file)
-			})
+			registerWithConfig(string(role.Name)+" create", summary, role.Create)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"syscall"
 
+	"larchmere.example/blindlot/internal/base/machine"
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/pace"
@@ -46,14 +47,15 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	if err != nil {
 		return err
 	}
-	return runUntilGone(host, newEngine)
+	return Run(context.Background(), host, newEngine)
 }
 
-// runUntilGone returns as soon as the platform has ended, whatever the node is waiting for.
+// Run serves the seat, on a simulated machine until ctx ends and otherwise until a signal.
+// It returns as soon as the platform has ended, whatever the node is waiting for.
 // The sandbox ends a node with its platform too, but not if that ends while the sandbox is being made.
-func runUntilGone(host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
+func Run(ctx context.Context, host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
 	ended := make(chan error, 1)
-	go func() { ended <- serveSeat(host, newEngine) }()
+	go func() { ended <- serveSeat(ctx, host, newEngine) }()
 	select {
 	case err := <-ended:
 		return err
@@ -62,7 +64,7 @@ func runUntilGone(host *launch.Host, newEngine func(Config, launch.Boot) (Engine
 	}
 }
 
-func serveSeat(host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
+func serveSeat(ctx context.Context, host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
 	config, err := ParseConfig(host.Boot.Config)
 	var engine Engine
 	if err == nil {
@@ -76,15 +78,17 @@ func serveSeat(host *launch.Host, newEngine func(Config, launch.Boot) (Engine, e
 			return err
 		}
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
-	defer stop()
 	n := New(config, nodeid.Seat(host.Boot.Seat), engine)
-	n.wheel.Timer, err = pace.ExactTimer()
-	if err != nil {
-		return err
+	if machine.Of(ctx) == nil { // The node has the process to itself.
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGTERM, os.Interrupt)
+		defer stop()
+		if n.wheel.Timer, err = pace.ExactTimer(); err != nil {
+			return err
+		}
+		economy.LoosenTimers() // The wheel has an exact timer, and no question waits for another.
+		n.governor = &governor{node: n, load: economy.NewGovernor()}
 	}
-	economy.LoosenTimers() // The wheel has an exact timer, and no question waits for another.
-	n.governor = &governor{node: n, load: economy.NewGovernor()}
 	ended := make(chan error, 2)
 	seated, leave := context.WithCancel(context.Background())
 	defer leave()

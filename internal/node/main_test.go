@@ -28,7 +28,7 @@ func TestANodeThatWaitsForItsEngineEndsWithItsPlatform(t *testing.T) {
 		}
 		ended := make(chan error, 1)
 		go func() {
-			ended <- runUntilGone(host, func(Config, launch.Boot) (Engine, error) {
+			ended <- Run(t.Context(), host, func(Config, launch.Boot) (Engine, error) {
 				<-t.Context().Done()
 				return nil, t.Context().Err()
 			})

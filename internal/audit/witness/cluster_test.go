@@ -66,7 +66,7 @@ func newCluster(t testing.TB) *cluster {
 	}
 	for i := range c.configs {
 		c.configs[i].Peers = peers
-		if err := Create(c.configs[i]); err != nil {
+		if err := Create(t.Context(), c.configs[i]); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -88,12 +88,12 @@ func TestCreateRefusesALogThatPeersHaveSeen(t *testing.T) {
 	c := newCluster(t)
 	c.stop(0)
 	os.Remove(statePath(c.configs[0]))
-	if err := Create(c.configs[0]); err != nil {
+	if err := Create(t.Context(), c.configs[0]); err != nil {
 		t.Fatalf("beside peers that have seen nothing: %v", err)
 	}
 	os.Remove(statePath(c.configs[0]))
 	c.want(1, c.Log, 1)
-	err := Create(c.configs[0])
+	err := Create(t.Context(), c.configs[0])
 	if _, missing := os.Stat(statePath(c.configs[0])); err == nil || missing == nil {
 		t.Errorf("a state was created, or the error is %v", err)
 	}

@@ -84,7 +84,7 @@ type witness struct {
 
 // Create makes the state of a witness for a new log. A witness that joins or
 // rejoins a log needs no Create: it starts empty and learns from its peers.
-func Create(cfg Config) error {
+func Create(ctx context.Context, cfg Config) error {
 	if _, err := os.Stat(statePath(cfg)); !errors.Is(err, os.ErrNotExist) {
 		return errors.Join(fmt.Errorf("%s already holds a witness's state", cfg.DataDir), err)
 	}
@@ -93,7 +93,7 @@ func Create(cfg Config) error {
 		return err
 	}
 	defer w.circle.Load().client.CloseIdleConnections()
-	return w.create(context.Background())
+	return w.create(ctx)
 }
 
 // create refuses if a peer has seen a checkpoint, since an empty state would vouch to

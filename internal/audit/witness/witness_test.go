@@ -52,7 +52,7 @@ func TestStatusesOfTheSpecification(t *testing.T) {
 		}
 	}
 	c.want(1, longer, 0)
-	if Create(c.configs[0]) == nil {
+	if Create(t.Context(), c.configs[0]) == nil {
 		t.Error("Create replaced a witness's state")
 	}
 }

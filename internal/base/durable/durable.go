@@ -11,10 +11,20 @@ import (
 	"regexp"
 )
 
+// SyncWith calls sync on a file or folder. Every sync of the product goes through it, so that testkit/simdisk,
+// which alone replaces it, knows what a power loss would leave.
+var SyncWith = func(f *os.File, sync func(*os.File) error) error { return sync(f) }
+
+// Watch is called as each write begins, and its result as that ends. Package hung alone replaces it.
+var Watch = func(string) (done func()) { return func() {} }
+
+// Sync makes what was written to f durable.
+func Sync(f *os.File) error { return SyncWith(f, (*os.File).Sync) }
+
 // WriteFile replaces the file at path. After a crash the file is whole, old or
 // new; after a nil return it is new.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
-	defer watch()()
+	defer Watch(path)()
 	return WriteFrom(path, bytes.NewReader(data), perm)
 }
 
@@ -26,8 +36,8 @@ func WriteFrom(path string, r io.Reader, perm fs.FileMode) error {
 		return err
 	}
 	_, err = io.Copy(f, r)
-	defer watch()() // until here it may have been r that was slow
-	if err = errors.Join(err, f.Chmod(perm), f.Sync(), f.Close()); err == nil {
+	defer Watch(path)() // until here it may have been r that was slow
+	if err = errors.Join(err, f.Chmod(perm), Sync(f), f.Close()); err == nil {
 		err = os.Rename(f.Name(), path)
 	}
 	if err != nil {
@@ -58,17 +68,17 @@ func Sweep(dir string, names ...string) (err error) {
 
 // SyncDir makes the creations, renames and removals in dir durable.
 func SyncDir(dir string) error {
-	defer watch()()
+	defer Watch(dir)()
 	d, err := openToSync(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	return errors.Join(Sync(d), d.Close())
 }
 
 // MkdirAll durably creates dir and its missing parents, for the owner only.
 func MkdirAll(dir string) error {
-	defer watch()()
+	defer Watch(dir)()
 	dir = filepath.Clean(dir)
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {
 		return nil

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -145,5 +146,5 @@ func CreateMachine(f provision.Folder, m topology.Machine) error {
 	if err != nil || role.Create == nil {
 		return err
 	}
-	return role.Create(f.Config(m.Name))
+	return role.Create(context.Background(), f.Config(m.Name))
 }

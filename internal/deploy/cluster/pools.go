@@ -50,7 +50,6 @@ func (h *Home) addPools() error {
 // configuration at the same place in nodeConfigs, and then approves them all at once. It may be repeated after a failure.
 func (c *Cluster) PublishPools(ctx context.Context, binaryFile string, nodeConfigs [][]byte) error {
 	status, err := c.awaitLog(ctx)
-	wanted := c.opts.Topology.Table().Pools
 	if err != nil {
 		return err
 	}
@@ -61,22 +60,28 @@ func (c *Cluster) PublishPools(ctx context.Context, binaryFile string, nodeConfi
 	if err != nil {
 		return err
 	}
+	return PublishPools(ctx, c.operator, c.opts.Topology, status, binary, nodeConfigs)
+}
+
+// PublishPools does that method's work on a fleet with the given status, whose regions all take tokens.
+func PublishPools(ctx context.Context, operator *api.Operator, t *topology.Topology, status api.Status, binary []byte, nodeConfigs [][]byte) (err error) {
+	wanted := t.Table().Pools
 	for i, p := range wanted {
 		// A fleet that had no pools keeps its releases, in the first.
 		if status.Approved().Index(p.Name) >= 0 || i == 0 && len(status.Releases) > 0 {
 			continue
 		}
-		m, _, err := c.operator.LogRelease(ctx, binary, nodeConfigs[i], "")
+		m, _, err := operator.LogRelease(ctx, binary, nodeConfigs[i], "")
 		if err != nil {
 			return fmt.Errorf("publishing the release of pool %q: %w", p.Name, err)
 		}
 		wanted[i].Releases = []attest.Measurement{m}
 	}
-	if err := c.operator.Amend(ctx, adding(wanted).Apply); err != nil {
+	if err := operator.Amend(ctx, adding(wanted).Apply); err != nil {
 		return fmt.Errorf("approving the pools: %w", err)
 	}
-	if seats := manifest.FirstSeats(c.opts.Topology.SeatCount()).Without(manifest.FirstSeats(status.Seats)); seats.Len() > 0 {
-		_, err = c.operator.SetSeats(ctx, api.SeatOrder{Action: api.Add, Seats: seats.Seats()})
+	if seats := manifest.FirstSeats(t.SeatCount()).Without(manifest.FirstSeats(status.Seats)); seats.Len() > 0 {
+		_, err = operator.SetSeats(ctx, api.SeatOrder{Action: api.Add, Seats: seats.Seats()})
 	}
 	return err
 }

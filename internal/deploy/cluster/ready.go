@@ -80,22 +80,27 @@ func (c *Cluster) AwaitHealthy(ctx context.Context) error {
 			return err
 		}
 		status, err := c.operator.Status(ctx)
-		if len(status.Failing) > 0 {
-			return fmt.Errorf("%d live seats are failing", len(status.Failing))
-		}
-		for seat, why := range status.NotLive {
-			if why != api.Retired && why != api.HeldOut && why != api.OffShift {
-				return fmt.Errorf("%d of %d seats are live; seat %d: %s", status.Live, status.Seats, seat, why)
-			}
-		}
-		if err != nil {
+		if err := errors.Join(err, SeatsServe(status)); err != nil {
 			return err
-		}
-		if i := slices.IndexFunc(status.Pools, func(p api.PoolStatus) bool { return p.Closed }); i >= 0 {
-			return fmt.Errorf("pool %s is closed", status.Pools[i].Name)
 		}
 		return c.allReach(ctx, status)
 	})
+}
+
+// SeatsServe fails unless every seat is live and well that the operator has not taken out, and every pool is open.
+func SeatsServe(status api.Status) error {
+	if len(status.Failing) > 0 {
+		return fmt.Errorf("%d live seats are failing", len(status.Failing))
+	}
+	for seat, why := range status.NotLive {
+		if why != api.Retired && why != api.HeldOut && why != api.OffShift {
+			return fmt.Errorf("%d of %d seats are live; seat %d: %s", status.Live, status.Seats, seat, why)
+		}
+	}
+	if i := slices.IndexFunc(status.Pools, func(p api.PoolStatus) bool { return p.Closed }); i >= 0 {
+		return fmt.Errorf("pool %s is closed", status.Pools[i].Name)
+	}
+	return nil
 }
 
 // allReach returns why some gateway that runs here reaches fewer than its region's live seats. A gateway that

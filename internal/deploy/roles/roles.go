@@ -27,10 +27,16 @@ const ProcessIDMetric = daemon.ProcessIDMetric
 type Role struct {
 	Name    mtls.Role
 	Summary string
-	// Run serves until ctx ends, with now as the wall clock, and then drains.
-	Run func(ctx context.Context, configFile string, now func() time.Time) error
+	// Serve serves until ctx ends, and then drains. It changes nothing that the whole process shares.
+	Serve func(ctx context.Context, configFile string, newEnv func(name string) serve.Env) error
 	// Create writes the first state of a new cluster's member. It is nil for a role that has none.
-	Create func(configFile string) error
+	Create func(ctx context.Context, configFile string) error
+}
+
+// Run is Serve for a process that runs only this server, with now as the wall clock.
+func (r Role) Run(ctx context.Context, configFile string, now func() time.Time) error {
+	economize(ctx, r.Name)
+	return r.Serve(ctx, configFile, daemon.ProcessEnv(now))
 }
 
 // Table lists every role.
@@ -38,8 +44,8 @@ var Table = []Role{
 	Define(mtls.Relay, "Run a relay, which passes on phones' requests without reading them", nil, relay.Run),
 	Define(mtls.Gateway, "Run a gateway, which spends tokens and forwards questions to seats", nil, gateway.Run),
 	Define(mtls.Issuer, "Run an issuer, which blind-signs tokens for accounts", nil, issuer.Run),
-	Define(mtls.Ledger, "Run a ledger replica, which says yes to each token once", ledger.Create, ledger.Run),
-	Define(mtls.Log, "Run a log replica, whose leader is the controller", controller.Create, controller.Run),
+	Define(mtls.Ledger, "Run a ledger replica, which says yes to each token once", offline(ledger.Create), ledger.Run),
+	Define(mtls.Log, "Run a log replica, whose leader is the controller", offline(controller.Create), controller.Run),
 	Define(mtls.Witness, "Run a witness, which cosigns the log's checkpoints", witness.Create, witness.Run),
 	Define(mtls.Platform, "Run a platform, which launches and attests its seats' nodes", nil, platform.Run),
 }
@@ -55,16 +61,22 @@ func Named(name string) (Role, error) {
 }
 
 // Define makes a role from its package's functions. create may be nil.
-func Define[C daemon.Config](name mtls.Role, summary string, create func(C) error, run func(context.Context, C, serve.Env) error) Role {
+func Define[C daemon.Config](name mtls.Role, summary string, create func(context.Context, C) error, run func(context.Context, C, serve.Env) error) Role {
 	r := Role{Name: name, Summary: summary}
-	r.Run = func(ctx context.Context, configFile string, now func() time.Time) error {
-		economize(ctx, name)
-		return daemon.Run(ctx, configFile, now, func(c C) serve.PublicTLS { return publicTLS(c) }, run)
+	r.Serve = func(ctx context.Context, configFile string, newEnv func(string) serve.Env) error {
+		return daemon.Run(ctx, configFile, newEnv, func(c C) serve.PublicTLS { return publicTLS(c) }, run)
 	}
 	if create != nil {
-		r.Create = func(configFile string) error { return daemon.WithConfig(configFile, create) }
+		r.Create = func(ctx context.Context, configFile string) error {
+			return daemon.WithConfig(configFile, func(c C) error { return create(ctx, c) })
+		}
 	}
 	return r
+}
+
+// offline adapts a role's create that calls no peer.
+func offline[C any](create func(C) error) func(context.Context, C) error {
+	return func(_ context.Context, c C) error { return create(c) }
 }
 
 // publicTLS returns the public listener of a role that has one.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/slow"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/operator/log/consensus"
@@ -33,7 +34,7 @@ type archiver struct {
 	env  serve.Env
 	size prometheus.Gauge
 
-	taking, copying sync.Mutex // guard the next two
+	taking, copying slow.Mutex // guard the next two
 	archive         *log.Archive
 	binaries        *binaries
 

@@ -53,7 +53,7 @@ type server struct {
 
 // Run runs a replica until ctx ends. It ends with an error, and must then be
 // started anew, if the outcome of a write is unknown.
-// It takes the process to be its own, and sets GOMAXPROCS.
+// On a real machine it takes the process to be its own, and sets GOMAXPROCS.
 func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err := cfg.Validate(); err != nil {
 		return err
@@ -71,7 +71,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	defer control.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return log.Run(ctx) })
-	g.Go(func() error { return run(ctx, cfg, env, Mirrored(log), true, control) })
+	g.Go(func() error { return run(ctx, cfg, env, Mirrored(log), env.Machine == nil, control) })
 	return g.Wait()
 }
 

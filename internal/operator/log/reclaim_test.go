@@ -54,7 +54,7 @@ func startKeeper(t *testing.T, name string, seed [32]byte, dir string, ca *autho
 		Public: serve.PublicTLS{Listen: mtlstest.FreeAddr(t), Cert: tempFile(t, cert), Key: tempFile(t, key)},
 		Key:    tempFile(t, hex.AppendEncode(nil, seed[:])), Origin: log.Name(), LogKeys: []checkpoint.LogKey{log},
 	}
-	ok(t, ours.Create(cfg))
+	ok(t, ours.Create(t.Context(), cfg))
 	env := serve.NewEnv(name)
 	env.Log, env.Now = slog.New(slog.DiscardHandler), now
 	var running sync.WaitGroup

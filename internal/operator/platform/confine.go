@@ -10,6 +10,9 @@ import (
 
 // prepareSandbox finds out whether nodes can be confined on this machine.
 func (p *Platform) prepareSandbox() error {
+	if p.launcher() != nil {
+		return nil
+	}
 	p.confidential = chip.Present()
 	p.noSandbox = errors.New(`nodes and model servers run with no sandbox, since key "unconfined" is set`)
 	if !p.cfg.Unconfined {
@@ -30,6 +33,9 @@ func (p *Platform) confined() bool { return p.noSandbox == nil }
 
 // gaps returns the ways in which a question could outlast its node on this machine, or a node could take a root key.
 func (p *Platform) gaps() []error {
+	if p.launcher() != nil {
+		return nil
+	}
 	gaps := sandbox.Leaks()
 	if p.noSandbox != nil {
 		gaps = append(gaps, p.noSandbox)

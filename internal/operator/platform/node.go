@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/platform/sandbox"
-	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -22,7 +20,7 @@ type node struct {
 	*seat
 	image       *Image
 	measurement attest.Measurement
-	process     *sandbox.Process
+	process     Process
 	exit        sandbox.Exit // set before exited is closed
 	guest       *launch.Guest
 	boot        launch.Boot
@@ -169,30 +167,14 @@ func (n *node) takeSeat() {
 }
 
 func (n *node) start(ctx context.Context, program *program) error {
-	stdin, toNode, inErr := os.Pipe()
-	fromNode, stdout, outErr := os.Pipe()
-	closeAll := func(files ...*os.File) {
-		for _, f := range files {
-			f.Close()
-		}
-	}
-	spec := nodeSpec(program.path(), n.nodeCPUs)
-	spec.Image, spec.Stdin, spec.Stdout, spec.Stderr = program.file, stdin, stdout, os.Stderr
-	if n.model.dir != "" {
-		spec.Reads = append([]string{n.model.dir}, n.model.forNode...)
-	}
-	err := errors.Join(inErr, outErr)
-	if err == nil {
-		n.process, err = sandbox.Start(spec, n.confined())
-	}
-	closeAll(stdin, stdout)
+	process, fromNode, toNode, err := n.spawn(program)
 	if err != nil {
-		closeAll(toNode, fromNode)
 		return err
 	}
+	n.process = process
 	// A binary that never reads its input must not hold the seat.
 	deaf := time.AfterFunc(stopPatience, n.process.Kill)
-	guest, err := launch.Start(sock.NewPipe(fromNode), sock.NewPipe(toNode), n.boot)
+	guest, err := launch.Start(fromNode, toNode, n.boot)
 	deaf.Stop()
 	n.guest = guest
 	go func() {
@@ -202,7 +184,8 @@ func (n *node) start(ctx context.Context, program *program) error {
 		}
 		n.process.Kill()
 		n.exit = n.process.Wait()
-		closeAll(toNode, fromNode)
+		toNode.Close()
+		fromNode.Close()
 		n.address.Exited(n)
 		n.vacate()
 		n.setHandles(nil)
@@ -277,13 +260,6 @@ func (n *node) checkLoaded() error {
 	n.model.proven.Store(err == nil)
 	return err
 }
-
-// nodeSpec fixes a node's arguments, folder and environment, since they are outside the measurement.
-func nodeSpec(path string, cpus int) sandbox.Spec {
-	return sandbox.Spec{Path: path, Args: nodeArgv(), Dir: "/", Env: []string{fmt.Sprintf("GOMAXPROCS=%d", cpus)}, Network: true}
-}
-
-func nodeArgv() []string { return []string{programName, launch.Command} }
 
 func (s *seat) setPID(pid int) {
 	s.mu.Lock()

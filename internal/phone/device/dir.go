@@ -94,7 +94,7 @@ func (d *Dir) saveSealed(path string, data []byte) error {
 		return err
 	}
 	_, err = f.Write([]byte{0})
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(err, durable.Sync(f), f.Close()); err != nil {
 		return err
 	}
 	seal, err := d.seal()

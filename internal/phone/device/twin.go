@@ -106,7 +106,7 @@ func saveTwin(path string, record []byte) (err error) {
 		if _, err := f.WriteAt(data, int64(first)); err != nil {
 			return err
 		}
-		if err := f.Sync(); err != nil {
+		if err := durable.Sync(f); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/durable/hung"
 	"larchmere.example/blindlot/internal/base/durable/sweep"
 	"larchmere.example/blindlot/internal/server/serve"
 )
@@ -21,17 +22,27 @@ const ProcessIDMetric = "blindlot_process_id"
 // A Config is one that embeds serve.Config.
 type Config interface{ Common() serve.Config }
 
-// Run serves until ctx ends, with now as the wall clock, and then drains. public returns the server's public
-// listener, if it has one, so that its certificate's expiry can be watched.
-func Run[C Config](ctx context.Context, configFile string, now func() time.Time, public func(C) serve.PublicTLS, run func(context.Context, C, serve.Env) error) error {
-	return WithConfig(configFile, func(c C) error {
-		env := serve.NewEnv(c.Common().Name)
+// ProcessEnv returns the maker of the Env of a process that runs one server, with now as its wall clock.
+func ProcessEnv(now func() time.Time) func(name string) serve.Env {
+	return func(name string) serve.Env {
+		env := serve.NewEnv(name)
 		env.Now = now
 		slog.SetDefault(env.Log) // libraries log JSON too
+		return env
+	}
+}
+
+// Run serves until ctx ends, and then drains. public returns the server's public listener, if it has one, so that
+// its certificate's expiry can be watched.
+func Run[C Config](ctx context.Context, configFile string, newEnv func(name string) serve.Env, public func(C) serve.PublicTLS,
+	run func(context.Context, C, serve.Env) error,
+) error {
+	return WithConfig(configFile, func(c C) error {
+		env := newEnv(c.Common().Name)
 		if err := env.ObserveCertificates(c.Common().TLS, public(c)); err != nil {
 			return fmt.Errorf("%s: %w", configFile, err)
 		}
-		env.Needs("disk", durable.Hung)
+		env.Needs("disk", func() error { return hung.Check(string(c.Common().DataDir)) })
 		following, stop := context.WithCancel(ctx)
 		defer stop()
 		go followConfig(following, configFile, c, env)

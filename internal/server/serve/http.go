@@ -91,6 +91,7 @@ func maxStreams(c *tls.Config) int {
 // also give connections that have completed a TLS handshake.
 func on(ctx context.Context, l net.Listener, tlsConfig *tls.Config, streams int, crowd *Crowd, h http.Handler) error {
 	server := &http.Server{
+		BaseContext:       func(net.Listener) context.Context { return machine.With(context.Background(), machine.Of(ctx)) },
 		Handler:           h,
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second,

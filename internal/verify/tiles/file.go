@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
@@ -28,7 +29,7 @@ func SaveLeaves(path string, h Hashes, from uint64) error {
 		leaf := h.Leaf(i)
 		_, _ = w.Write(leaf[:]) // Flush reports it
 	}
-	return errors.Join(err, w.Flush(), f.Sync(), f.Close())
+	return errors.Join(err, w.Flush(), durable.Sync(f), f.Close())
 }
 
 // LoadLeaves reads the hashes of tree from a leaf file.

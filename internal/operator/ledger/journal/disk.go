@@ -70,7 +70,7 @@ func (d Dir) Allocate(segment uint64, size int) (File, error) {
 		_, err = f.Write(page[:min(left, len(page))])
 	}
 	if err == nil {
-		err = errors.Join(f.Sync(), durable.SyncDir(string(d)))
+		err = errors.Join(durable.Sync(f), durable.SyncDir(string(d)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -81,7 +81,7 @@ func (d Dir) Allocate(segment uint64, size int) (File, error) {
 // A dirFile blocks in the usual way, so that a disk that hangs stops no other goroutine.
 type dirFile struct{ *os.File }
 
-func (f *dirFile) Sync() error { return syncData(f.File) }
+func (f *dirFile) Sync() error { return durable.SyncWith(f.File, syncData) }
 
 // Read implements Disk.
 func (d Dir) Read(segment uint64, offset, n int, buf []byte) ([]byte, error) {
@@ -119,7 +119,7 @@ func (d Dir) Seal(segment uint64, size int) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Truncate(int64(size)), f.Sync(), f.Close())
+	return errors.Join(f.Truncate(int64(size)), durable.Sync(f), f.Close())
 }
 
 // Remove implements Disk.

@@ -129,7 +129,7 @@ func (w *File) append(change consensus.Disk) error {
 	if w.Grown += n; err != nil {
 		return err
 	}
-	return w.f.Sync()
+	return durable.Sync(w.f)
 }
 
 func (w *File) replace(data []byte) (err error) {
