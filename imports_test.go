@@ -25,7 +25,7 @@ var mayImport = map[string]string{
 	"operator": "base wire verify server",
 	"audit":    "base wire verify server .",
 	"deploy":   "base wire verify server relay operator audit .",
-	"testkit":  "base wire verify server node relay operator deploy",
+	"testkit":  "base wire verify phone server node relay operator deploy",
 }
 
 // The phone links no server code, no private key's arithmetic and no metrics.

@@ -130,6 +130,7 @@ func (s *socket) ReadFrom(b []byte) (int, net.Addr, error) {
 		switch {
 		case s.closed:
 			return 0, nil, net.ErrClosed
+		case s.machine.paused:
 		case s.reading.passed():
 			return 0, nil, os.ErrDeadlineExceeded
 		case len(s.queue) > 0:

@@ -14,7 +14,7 @@ func (m *Machine) AfterFunc(d time.Duration, f func()) (stop func() bool) {
 	defer m.net.mu.Unlock()
 	t := &timer{f: f}
 	m.timers[t] = struct{}{}
-	if !m.crashed() {
+	if !m.Crashed() {
 		d *= m.net.slowness
 	}
 	if !m.idle {
@@ -44,7 +44,7 @@ func (n *Network) SlowTimers(factor int) {
 func (m *Machine) due(t *timer) bool {
 	m.net.mu.Lock()
 	defer m.net.mu.Unlock()
-	if _, pending := m.timers[t]; !pending || m.idle {
+	if _, pending := m.timers[t]; !pending || m.idle || m.paused {
 		t.runtime = nil
 		return false
 	}
@@ -57,7 +57,7 @@ func (m *Machine) due(t *timer) bool {
 func (m *Machine) SetIdle(idle bool) {
 	m.net.mu.Lock()
 	defer m.net.mu.Unlock()
-	if m.idle = idle && !m.crashed(); !m.idle {
+	if m.idle = idle && !m.Crashed(); !m.idle {
 		m.wake()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -29,8 +30,8 @@ type Machine struct {
 	lastPort  uint16
 	heldDials int
 
-	idle   bool
-	timers map[*timer]struct{}
+	idle, paused bool
+	timers       map[*timer]struct{}
 }
 
 // Start returns a new machine with the name's address. Any earlier one of that name crashes.
@@ -59,10 +60,11 @@ func (m *Machine) Crash() {
 }
 
 func (m *Machine) crash() {
-	if m.crashed() {
+	if m.Crashed() {
 		return
 	}
 	close(m.dead)
+	m.setPaused(false)
 	for _, l := range m.listeners {
 		l.close()
 	}
@@ -78,7 +80,8 @@ func (m *Machine) crash() {
 	m.wake()
 }
 
-func (m *Machine) crashed() bool {
+// Crashed reports whether the machine has crashed.
+func (m *Machine) Crashed() bool {
 	select {
 	case <-m.dead:
 		return true
@@ -96,11 +99,11 @@ func (m *Machine) resolve(addr string) (netip.AddrPort, error) {
 	number, err := strconv.ParseUint(port, 10, 16)
 	ip, notLiteral := netip.ParseAddr(host)
 	if notLiteral != nil {
-		ip = m.net.addr(host)
+		ip = m.net.addr(strings.TrimSuffix(host, Domain))
 	} else if host == "127.0.0.1" {
 		ip = m.addr
 	}
-	if m.crashed() {
+	if m.Crashed() {
 		err = syscall.ENETDOWN
 	}
 	return netip.AddrPortFrom(ip, uint16(number)), err
@@ -153,7 +156,7 @@ func (m *Machine) dial(ctx context.Context, addr string) (*conn, error) {
 			return nil, syscall.ECONNREFUSED
 		}
 		path := n.path(m, peer)
-		lost, wait := path.Cut || n.happens(path.Loss), n.flightTime(path)+n.flightTime(path)
+		lost, wait := path.Cut || !peer.paused && n.path(peer, m).Cut || n.happens(path.Loss), n.flightTime(path)+n.flightTime(path)
 		if lost {
 			wait = synTime
 		}
@@ -165,7 +168,7 @@ func (m *Machine) dial(ctx context.Context, addr string) (*conn, error) {
 		switch l := peer.listeners[to.Port()]; {
 		case err != nil:
 			return nil, err
-		case lost || m.crashed():
+		case lost || m.Crashed():
 		case l == nil:
 			return nil, syscall.ECONNREFUSED
 		default:
@@ -213,6 +216,19 @@ func (m *Machine) Listen(addr string) (net.Listener, error) {
 	return l, nil
 }
 
+// Pipe returns the two ends of a stream within the machine, for two of its processes.
+func (m *Machine) Pipe() (net.Conn, net.Conn) {
+	m.net.mu.Lock()
+	defer m.net.mu.Unlock()
+	l := &listener{machine: m}
+	l.init(m.net)
+	near := l.connect(m)
+	if m.Crashed() {
+		near.close(syscall.ECONNRESET)
+	}
+	return near, l.queue[0]
+}
+
 type listener struct {
 	waiter
 	machine *Machine
@@ -235,7 +251,7 @@ func (l *listener) connect(from *Machine) *conn {
 func (l *listener) Accept() (net.Conn, error) {
 	l.L.Lock()
 	defer l.L.Unlock()
-	for len(l.queue) == 0 {
+	for len(l.queue) == 0 || l.machine.paused {
 		if l.closed {
 			return nil, net.ErrClosed
 		}

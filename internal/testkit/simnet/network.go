@@ -40,6 +40,7 @@ type Network struct {
 	addrs    map[string]netip.Addr // by name
 	machines map[netip.Addr]*Machine
 	paths    map[[2]string]Path
+	cuts     map[[2]string]int  // by sender and receiver
 	pipes    map[*pipe]struct{} // those that a cut holds up
 	queues   map[string]queue   // by machine
 	watcher  func(Packet)
@@ -54,11 +55,14 @@ func New(seed uint64) *Network {
 	return &Network{
 		random: rand.New(rand.NewPCG(seed, 0)), addrs: map[string]netip.Addr{}, machines: map[netip.Addr]*Machine{},
 		paths: map[[2]string]Path{}, pipes: map[*pipe]struct{}{}, slowness: 1, onDemand: map[netip.Addr]chan struct{}{},
-		queues: map[string]queue{},
+		queues: map[string]queue{}, cuts: map[[2]string]int{},
 	}
 }
 
-// Any stands for every machine in SetPath.
+// Domain may follow a machine's name in an address. No real host has such a name, so a dial that escapes the simulation reaches nothing.
+const Domain = ".fleet.invalid"
+
+// Any stands for every machine in SetPath and Cut.
 const Any = "*"
 
 // SetPath sets the way between two machines, in both directions. One set for the pair comes
@@ -67,13 +71,19 @@ func (n *Network) SetPath(a, b string, p Path) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.paths[[2]string{a, b}], n.paths[[2]string{b, a}] = p, p
-	for pipe := range n.pipes {
-		pipe.deliver()
-	}
+	n.deliverHeld()
 }
 
-func (n *Network) path(from, to *Machine) Path {
-	if len(n.paths) == 0 || from == to {
+func (n *Network) path(from, to *Machine) (p Path) {
+	if from != to {
+		p = n.pathSet(from, to)
+		p.Cut = p.Cut || n.isCut(from, to)
+	}
+	return p
+}
+
+func (n *Network) pathSet(from, to *Machine) Path {
+	if len(n.paths) == 0 {
 		return Path{}
 	}
 	for _, pair := range [][2]string{{from.name, to.name}, {from.name, Any}, {Any, to.name}, {Any, Any}} {

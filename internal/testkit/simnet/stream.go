@@ -103,6 +103,7 @@ func (c *conn) Read(b []byte) (n int, err error) {
 		switch {
 		case c.closed:
 			return 0, net.ErrClosed
+		case p.to.paused:
 		case c.reading.passed():
 			return 0, os.ErrDeadlineExceeded
 		case len(p.ready) > 0 || len(b) == 0:
