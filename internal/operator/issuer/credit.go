@@ -93,8 +93,6 @@ func (s *server) borrow(ctx context.Context, t *tally, want, own int) finding {
 				found = unheard
 			} else if reply.Unsettled {
 				found = max(found, unsettled)
-			} else if reply.Credit > 0 {
-				found = max(found, news)
 			}
 		case <-limit:
 			return unheard
@@ -115,10 +113,7 @@ func (s *server) borrow(ctx context.Context, t *tally, want, own int) finding {
 
 // receive takes in a peer's reply to a query for credit.
 func (q *quota) receive(query *tallyQuery, r tallyReply) {
-	q.with(query.Number, query.Day, func(h *holding) {
-		h.Totals.Net += int32(r.Credit)
-		h.learn(r.Transfers, r.Abandoned)
-	})
+	q.with(query.Number, query.Day, func(h *holding) { h.learn(r.Transfers, r.Abandoned) })
 }
 
 func (t *tally) query() tallyQuery {
@@ -149,19 +144,14 @@ func (q *quota) lend(ctx context.Context, epoch manifest.LedgerEpoch, query tall
 		daily, onItsWay := uint64(query.Daily), received(h.Transfers, query.Book)-received(query.Transfers, query.Book)
 		want := max(int(query.Want)-max(onItsWay, 0), 0)
 		n := min(want, h.credit(daily))
-		if query.Book == 0 {
-			reply.Credit, h.Totals.Net = uint16(n), h.Totals.Net-int32(n)
-		} else if n > 0 {
+		if n > 0 {
 			*h.total(h.book.IDs[0], query.Book) += uint32(n)
 		}
 		if n < want {
 			reply.Abandoned = maps.Clone(h.Abandoned)
-			q.buy(ctx, epoch, query.Day, daily, h, h.idleClaims(slotsFor(want-n)-h.claimsUnderWay()), new(search))
+			q.buy(ctx, epoch, query.Day, daily, h, h.claims(slotsFor(want-n)-h.claimsUnderWay(), isIdle), new(search))
 		}
 		reply.Transfers, reply.Unsettled = slices.Clone(h.Transfers), h.mayHoldMore(daily, 0) || q.inherited != nil
 	})
-	if query.Book == 0 {
-		return tallyReply{Credit: reply.Credit} // the last release reads only 1 KiB
-	}
 	return reply
 }

@@ -26,18 +26,19 @@ const (
 	peerTimeout = 3 * time.Second
 )
 
+var errOldPeer = problem.New(problem.Malformed, "the calling issuer is older than release 3c689641: upgrade it to that release first")
+
 // A tallyQuery asks a peer for up to Want tokens of an account's credit, or else what it has signed, and of a Request.
-// An issuer of the last release sends no Number, Book or Transfers.
 type tallyQuery struct {
 	Number    uint32     `json:"number,omitempty"` // of the day
 	Day       dayID      `json:"day"`
 	Daily     uint32     `json:"daily"`
 	Request   requestID  `json:"request,omitzero"`
-	Want      uint16     `json:"want,omitempty"`
+	Want      uint16     `json:"wanted,omitempty"`
 	Book      bookID     `json:"book,omitempty"` // that is to get the credit
 	Transfers []transfer `json:"transfers,omitempty"`
-	// Wanted stands for Want in a repeat. The last release passes over it, and would give anew for each Want.
-	Wanted uint16 `json:"wanted,omitempty"`
+	// FirstWant is only read. Issuers of 3c689641 send it in place of Want, unless the query is a repeat.
+	FirstWant uint16 `json:"want,omitempty"`
 	// Granted tells the peer that the sender has charged and signed so much of the Request.
 	Granted []int `json:"granted,omitempty"`
 	// SignedByAll tells the peer that the account has had so many tokens.
@@ -57,8 +58,6 @@ type tallyReply struct {
 	Abandoned map[slotRound][]ledger.Owner `json:"abandoned,omitempty"`
 	// Unsettled says that the sender has more credit, or may yet get some.
 	Unsettled bool `json:"unsettled,omitempty"`
-	// Credit takes the place of a transfer if either issuer is of the last release. It is lost with its reply.
-	Credit uint16 `json:"credit,omitempty"`
 
 	heard bool // false if the call has failed
 }
@@ -122,6 +121,10 @@ func (s *server) serveTally(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, error) {
+	if query.Want = cmp.Or(query.Want, query.FirstWant); query.Number == 0 || query.Want > 0 && query.Book == 0 {
+		s.toldOfOldPeer.Do(func() { s.env.Log.Error("refusing another issuer", "error", errOldPeer) })
+		return tallyReply{}, errOldPeer
+	}
 	m, err := s.manifest()
 	if err != nil {
 		return tallyReply{}, err
@@ -131,8 +134,7 @@ func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, erro
 		return tallyReply{}, err
 	}
 	s.quota.claimInherited(ctx, today)
-	query.Want = cmp.Or(query.Want, query.Wanted)
-	switch query.Number = cmp.Or(query.Number, today.Number); {
+	switch {
 	case query.Granted != nil && query.Daily > 0:
 		s.quota.tallyOf(query.Number, tallyID{query.Day, query.Daily}).begin(query.Request)(query.Granted)
 		return tallyReply{}, nil

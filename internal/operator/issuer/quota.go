@@ -19,6 +19,8 @@ import (
 const (
 	// maxMisses bounds the spent slots that one request may run into.
 	maxMisses = 128
+	// maxStalls bounds the tries in a row in which it meets only stopped shards. Those fail at once.
+	maxStalls = 24
 	// maxTallies bounds each of the two generations of remembered accounts.
 	maxTallies = 1 << 17
 )
@@ -39,6 +41,8 @@ type tally struct {
 	walk walk
 	// drained is when all issuers were last shown to hold nothing.
 	drained atomic.Pointer[time.Time]
+	// refunds counts the repeats that the ledger has shown, to bound the signing that an account gets for nothing.
+	refunds atomic.Int32
 
 	mu       sync.Mutex
 	receipts []*receipt
@@ -130,9 +134,9 @@ func ledgerFailure(err error) error {
 
 // A search is what one request's own claims have met. It is under the quota's lock.
 type search struct {
-	buying           bool
-	misses, failures int
-	failure          error
+	buying                   bool
+	misses, failures, stalls int
+	failure                  error
 }
 
 // take reserves up to n tokens of a day whose slots are in epoch, from this issuer's credit and from free slots.
@@ -154,23 +158,17 @@ func (q *quota) take(ctx context.Context, epoch manifest.LedgerEpoch, t *tally, 
 		switch {
 		case granted == n:
 			return n, nil
-		case t.walk.walked == t.walk.slots && len(h.Claims) == 0:
+		case t.walk.ended() && len(h.Claims) == 0:
 			return granted, errNoSlot
 		case !patient:
 			return granted, ledgerFailure(problem.LedgerUnavailable)
-		case s.failures >= 2:
+		case s.failures >= 2 || s.stalls >= maxStalls:
 			return granted, ledgerFailure(s.failure)
 		case s.misses >= maxMisses:
 			return granted, errSearching
 		}
 		if uncovered := min(n-granted, h.wanted-h.claimsUnderWay()*slotSize); uncovered > 0 && !s.buying {
-			// Undecided claims go first, so that a slow ledger does not put the whole quota into this issuer's memory.
-			// But if their shard is down, a new slot may lie on another.
-			var claims []*claim
-			if !errors.Is(s.failure, ledger.ErrNotTried) {
-				claims = h.idleClaims(slotsFor(uncovered))
-			}
-			q.buy(ctx, epoch, t.day, t.daily, h, append(claims, t.walk.claim(h, slotsFor(uncovered)-len(claims))...), &s)
+			q.buy(ctx, epoch, t.day, t.daily, h, h.nextClaims(&t.walk, slotsFor(uncovered)), &s)
 		}
 		if h.claimsUnderWay() == 0 {
 			return granted, ledgerFailure(ledger.ErrNotTried)
@@ -215,10 +213,12 @@ func (q *quota) buy(ctx context.Context, epoch manifest.LedgerEpoch, day dayID, 
 		asking.Wait()
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		failed := 0
+		failed, stalled := 0, 0
 		for i, c := range claims {
 			switch h.decide(c, answers[i]); {
 			case answers[i] == nil:
+			case c.stalled && !errors.Is(answers[i], problem.Overloaded):
+				s.failure, stalled = answers[i], stalled+1
 			case !errors.Is(answers[i], problem.TokenSpent):
 				s.failure, failed = answers[i], 1
 			case !c.Recount:
@@ -226,6 +226,9 @@ func (q *quota) buy(ctx context.Context, epoch manifest.LedgerEpoch, day dayID, 
 			}
 		}
 		s.buying, s.failures = false, s.failures+failed
+		if s.stalls++; stalled < len(claims) {
+			s.stalls = 0
+		}
 		h.credit(daily) // counts the slots, in case the request has gone
 		h.wake()
 	}()

@@ -3,10 +3,13 @@ package issuer
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -20,6 +23,8 @@ const (
 	maxReceipts = 32
 	// surveyWait is how long a request waits for the peers' word.
 	surveyWait = 50 * time.Millisecond
+	// receiptWait is how long a reply waits for its receipt in the ledger.
+	receiptWait = 500 * time.Millisecond
 )
 
 // A requestID is the hash of an order's entries.
@@ -79,6 +84,7 @@ func (t *tally) repeat(id requestID) (granted []int, underWay bool) {
 type survey struct {
 	charged int
 	granted []int // if the request has been signed before
+	whole   bool  // every issuer has answered
 }
 
 // survey waits for as long as an issuer says that it is at work on the same request, which requestTimeout bounds.
@@ -97,7 +103,7 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 				found.granted = reply.Granted
 			}
 		}
-		s.peers.askBriefly(ctx, query, add)
+		found.whole = s.peers.askBriefly(ctx, query, add)
 		add(s.quota.report(query))
 		if uint64(sum) >= t.daily && sum > announced { // two issuers have ended it together, and neither knew
 			s.announceEnd(ctx, t, sum)
@@ -111,26 +117,50 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 	}
 }
 
-// askBriefly sends every peer a query, and passes on the replies that come within surveyWait.
-func (p peers) askBriefly(ctx context.Context, query tallyQuery, got func(tallyReply)) {
+// askBriefly sends every peer a query, and passes on the replies that come within surveyWait. It reports whether all did.
+func (p peers) askBriefly(ctx context.Context, query tallyQuery, got func(tallyReply)) (all bool) {
 	list := p.list()
+	all = list != nil
 	replies, limit := p.ask(ctx, list, query, func(serve.Endpoint, tallyReply) {}), time.After(surveyWait)
 	for range list {
 		select {
 		case reply := <-replies:
+			all = all && reply.heard
 			got(reply)
 		case <-limit:
-			return
+			return false
 		}
 	}
+	return all
 }
 
 // shareReceipt tells the peers what was signed for a request, once its charge is final. A reply is most often
-// lost because its issuer is, so that one cannot be relied on to recognise the repeat.
-func (s *server) shareReceipt(ctx context.Context, t *tally, id requestID, granted []int) {
+// lost because its issuer is, so that one cannot be relied on to recognise the repeat. It reports whether all have heard.
+func (s *server) shareReceipt(ctx context.Context, t *tally, id requestID, granted []int) bool {
 	query := t.query()
 	query.Request, query.Granted = id, granted
-	s.peers.askBriefly(ctx, query, func(tallyReply) {})
+	return s.peers.askBriefly(ctx, query, func(tallyReply) {})
+}
+
+// The two owners that claim a receipt's seal. Each is the same at every issuer, so readers never refuse each other.
+const sealWriter, sealReader ledger.Owner = 1, 2
+
+// paidBefore leaves the receipt of a signed and charged order in the ledger, and reports whether some issuer had done so already.
+// The caller may then undo its charge. In any doubt the answer is no.
+//
+// The ledger has no way to read, and a refusal alone proves nothing: issuers that split the votes are all refused.
+// So the one that wins the receipt, and keeps its charge, also claims a second value, the seal. Only that one can make a reader of the seal fail.
+func (q *quota) paidBefore(ctx context.Context, o order, t *tally, id requestID, granted []int) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), receiptWait)
+	defer cancel()
+	receipt := sha256.Sum256(fmt.Appendf(nil, "blindlot quota receipt v1\n%x %x %d %d", t.day, id, o.matured, granted))
+	seal := sha256.Sum256(receipt[:])
+	err := q.ledger.Claim(ctx, o.today, receipt, newOwner())
+	if err == nil {
+		_ = q.ledger.Claim(ctx, o.today, seal, []ledger.Owner{sealWriter}) // or a repeat is charged
+	}
+	return errors.Is(err, problem.TokenSpent) &&
+		errors.Is(q.ledger.Claim(ctx, o.today, seal, []ledger.Owner{sealReader}), problem.TokenSpent) && t.refunds.Add(1) <= maxReceipts
 }
 
 // announceEnd tells every issuer that an account has had its quota, so that each can refuse it while others are down.

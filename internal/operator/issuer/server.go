@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,6 +57,8 @@ type server struct {
 	requests   *prometheus.CounterVec
 	refusals   *prometheus.CounterVec
 	issued     prometheus.Counter
+
+	toldOfOldPeer sync.Once
 }
 
 func newServer(env serve.Env, source keySource, accounts *account.Verifier, q *quota, p peers) *server {
@@ -252,14 +255,19 @@ func (s *server) sign(ctx context.Context, o order) ([]*token.Block, token.Balan
 		s.cancel(o, b)
 		return nil, token.Balance{}, err
 	}
+	// An issuer that was silent may have signed the same request, so the ledger is asked.
+	if o.counts && !repeat && !earlier.whole && s.quota.paidBefore(ctx, o, t, id, b.granted) {
+		s.cancel(o, b)
+		b = bill{granted: b.granted}
+	}
 	s.settle(o, b)
 	signed = b.granted
 	had := earlier.charged + b.charged
 	if b.charged > 0 && uint64(had) >= t.daily {
 		s.announceEnd(ctx, t, had)
 	}
-	if o.counts && !repeat {
-		s.shareReceipt(ctx, t, id, signed)
+	if o.counts && !repeat && !s.shareReceipt(ctx, t, id, signed) && earlier.whole {
+		s.quota.paidBefore(ctx, o, t, id, signed) // which leaves the receipt in the ledger, for the issuer that has not heard
 	}
 	balance := token.Balance{Quota: token.Quota(t.daily), Day: o.today.Number}
 	if !b.ended {

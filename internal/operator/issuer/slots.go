@@ -44,6 +44,10 @@ type claim struct {
 	Unanswered bool
 
 	underWay bool
+	// stalled says that the last try was sent to no replica, since the claim's shard has stopped.
+	stalled bool
+	// from is the walk that made the claim, until the ledger has been sent it.
+	from *walk
 }
 
 // newOwner must never depend on a request, which a phone could repeat at another issuer.
@@ -59,22 +63,46 @@ func (h *holding) dropClaim(c *claim) {
 	h.Claims = slices.DeleteFunc(h.Claims, func(other *claim) bool { return other == c })
 }
 
-// idleClaims returns up to n of the claims that are not under way.
-func (h *holding) idleClaims(n int) (idle []*claim) {
+// claims returns the first n of the claims that match.
+func (h *holding) claims(n int, match func(*claim) bool) (found []*claim) {
 	for _, c := range h.Claims {
-		if !c.underWay && len(idle) < n {
-			idle = append(idle, c)
+		if match(c) && len(found) < n {
+			found = append(found, c)
 		}
 	}
-	return idle
+	return found
 }
 
-func (h *holding) claimsUnderWay() int { return len(h.Claims) - len(h.idleClaims(len(h.Claims))) }
+func (h *holding) count(match func(*claim) bool) int { return len(h.claims(len(h.Claims), match)) }
+
+func isIdle(c *claim) bool { return !c.underWay }
+
+func (h *holding) claimsUnderWay() int { return len(h.Claims) - h.count(isIdle) }
+
+// nextClaims returns up to n claims to put to the ledger. Undecided ones go first, so that a slow ledger does not put the
+// whole quota into this issuer's memory. Those on a stopped shard go last, since a new slot may lie on another.
+func (h *holding) nextClaims(w *walk, n int) []*claim {
+	next := h.claims(n, func(c *claim) bool { return isIdle(c) && !c.stalled })
+	// Half of the turns go to each of the two kinds that have met a stopped shard, so that neither shuts the other out.
+	stalled := h.claims(n, func(c *claim) bool { return isIdle(c) && c.stalled })
+	if w.walked == w.slots && rand.N(2) == 0 {
+		next, stalled = append(next, stalled[:min(len(stalled), n-len(next))]...), nil
+	}
+	next = append(next, w.claim(h, n-len(next))...)
+	return append(next, stalled[:min(len(stalled), n-len(next))]...)
+}
 
 // decide takes in the ledger's answer to a claim.
 func (h *holding) decide(c *claim, answer error) {
-	c.underWay = false
+	from := c.from
+	c.underWay, c.stalled, c.from = false, errors.Is(answer, ledger.ErrNotTried), nil
 	switch {
+	case c.stalled && from != nil:
+		from.skipped = append(from.skipped, uint32(c.Round))
+	case c.stalled:
+		h.dropClaim(c)
+		h.Claims = append(h.Claims, c) // behind the others, whose shards may be back
+		return
 	case answer == nil && c.Recount:
 		h.addClaim(c.Round + nextRound)
 	case answer == nil && c.Round&spareSlot != 0:
@@ -82,7 +110,7 @@ func (h *holding) decide(c *claim, answer error) {
 	case answer == nil:
 		h.Beyond = append(h.Beyond, uint64(c.Round%nextRound)*slotSize)
 	case !errors.Is(answer, problem.TokenSpent):
-		c.Unanswered = c.Unanswered || !errors.Is(answer, ledger.ErrNotTried)
+		c.Unanswered = true
 		return
 	case !c.Recount && (c.Unanswered || errors.Is(answer, ledger.ErrSplit)):
 		h.abandon(c.Round, c.Owners)
@@ -106,7 +134,13 @@ func (h *holding) abandon(r slotRound, owners []ledger.Owner) {
 
 // A walk goes through an account's slots in a random order of its own. Any free slot will do, so the expected number of
 // tries is one over the share that is free, however large the quota, and no issuer needs to know how far another has got.
-type walk struct{ slots, start, stride, walked uint64 }
+type walk struct {
+	slots, start, stride, walked uint64
+	// skipped has the slots whose shards had stopped when their turns came. They are tried again after all others.
+	skipped []uint32
+}
+
+func (w *walk) ended() bool { return w.walked == w.slots && len(w.skipped) == 0 }
 
 func slotsFor[N int | uint64](tokens N) N { return (tokens + slotSize - 1) / slotSize }
 
@@ -126,13 +160,21 @@ func gcd(a, b uint64) uint64 {
 	return a
 }
 
-// maxUndecided stops a walk while the ledger decides none of an account's claims.
+// maxUndecided stops a walk while the ledger decides none of an account's claims. Those on a stopped shard do not count.
 const maxUndecided = 64
 
 // claim adds claims for up to n further slots to a holding.
 func (w *walk) claim(h *holding, n int) (added []*claim) {
-	for ; len(added) < n && w.walked < w.slots && len(h.Claims) < maxUndecided; w.walked++ {
-		added = append(added, h.addClaim(slotRound((w.start+w.walked*w.stride)%w.slots)))
+	n = min(n, maxUndecided-h.count(func(c *claim) bool { return !c.stalled }))
+	for len(added) < n && !w.ended() {
+		slot := (w.start + w.walked*w.stride) % w.slots
+		if w.walked < w.slots {
+			w.walked++
+		} else {
+			slot, w.skipped = uint64(w.skipped[0]), w.skipped[1:]
+		}
+		c := h.addClaim(slotRound(slot))
+		c.from, added = w, append(added, c)
 	}
 	return added
 }

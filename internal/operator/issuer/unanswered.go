@@ -80,9 +80,7 @@ func (s *server) repeatQueries(ctx context.Context) {
 func (s *server) repeatTo(ctx context.Context, peer serve.Endpoint) {
 	for query := s.unanswered.next(peer.Name); query != nil; query = s.unanswered.next(peer.Name) {
 		if s.quota.hasBook(query.Number) {
-			again := *query
-			again.Want, again.Wanted = 0, query.Want
-			body, _ := json.Marshal(again) // it holds only numbers
+			body, _ := json.Marshal(query) // it holds only numbers
 			reply := s.peers.call(ctx, peer, body)
 			if !reply.heard {
 				return

@@ -2,7 +2,6 @@ package issuer
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -87,34 +86,6 @@ func TestACrashDoesNotCostTheCreditOfRepliesThatNeverCame(t *testing.T) {
 			}
 		})
 	}
-}
-
-// lastRelease is a peer of dd575e06, which gives up credit for each query that wants some. Its replies are lost.
-type lastRelease struct{ calls, wanting atomic.Int32 }
-
-func (p *lastRelease) RoundTrip(r *http.Request) (*http.Response, error) {
-	var query struct{ Want int }
-	if p.calls.Add(1); json.NewDecoder(r.Body).Decode(&query) == nil && query.Want > 0 {
-		p.wanting.Add(1)
-	}
-	return nil, errors.New("the reply is lost")
-}
-
-func TestARepeatTakesNoCreditFromTheLastRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, old := newFleet(t, slotSize), new(lastRelease)
-		f.issuers[0].peers.client = &http.Client{Transport: old}
-		must(f.takeAt(1, 1))
-		if _, err := f.takeAt(0, 1); !errors.Is(err, problem.Unavailable) {
-			t.Errorf("with no reply: %v", err)
-		}
-		synctest.Wait()
-		calls, wanting := old.calls.Load(), old.wanting.Load()
-		go f.issuers[0].repeatQueries(t.Context())
-		if time.Sleep(10 * time.Second); old.calls.Load() == calls || old.wanting.Load() != wanting {
-			t.Errorf("%d of %d repeats took credit", old.wanting.Load()-wanting, old.calls.Load()-calls)
-		}
-	})
 }
 
 func TestKnownIssueACrashWhileRepliesAreCutOffCostsThePeersCredit(t *testing.T) {

@@ -24,18 +24,23 @@ func TestEachVersionOfTheCreditFileStillOpens(t *testing.T) {
 	}
 }
 
-func TestAnIssuerOfTheLastReleaseGetsCreditOnce(t *testing.T) {
+func TestAnIssuerOf3c689641GetsCreditOnceAndAnOlderOneIsRefused(t *testing.T) {
 	f := newFixture(t, 10)
 	takeAll(t, f.quota, 2)
-	query := fmt.Sprintf(`{"day":%s,"daily":10,"want":5}`, must(json.Marshal(dayOf(ada.ID, someDay.Number))))
-	for _, want := range []string{`{"credit":5}`, `{"credit":3}`, `{}`} {
-		w := httptest.NewRecorder()
+	ask := func(fields string) *httptest.ResponseRecorder {
+		w, query := httptest.NewRecorder(), fmt.Sprintf(`{"day":%s,"daily":10,%s}`, must(json.Marshal(dayOf(ada.ID, someDay.Number))), fields)
 		f.serveTally(w, httptest.NewRequest(http.MethodPost, tallyPath, strings.NewReader(query)))
-		if got := strings.TrimSpace(w.Body.String()); got != want {
-			t.Errorf("got %s, want %s", got, want)
+		return w
+	}
+	if w := ask(`"want":5`); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), "upgrade it") {
+		t.Errorf("an older issuer got %d, %s", w.Code, w.Body)
+	}
+	for _, field := range []string{"want", "wanted"} {
+		if w := ask(fmt.Sprintf(`"number":%d,"book":7,%q:5`, someDay.Number, field)); !strings.Contains(w.Body.String(), `"to":7,"total":5}`) {
+			t.Errorf("%s: got %d, %s", field, w.Code, w.Body)
 		}
 	}
-	if status, _, _ := f.obtain(2, 1); status != http.StatusTooManyRequests {
-		t.Errorf("status %d after all credit was given away", status)
+	if _, n, err := f.obtain(2, 10); n != 3 {
+		t.Errorf("%d tokens were left: %v", n, err)
 	}
 }

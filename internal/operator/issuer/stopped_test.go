@@ -1,0 +1,83 @@
+package issuer
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+// twoShards is a ledger of which one shard can be stopped.
+type twoShards struct {
+	memoryLedger
+	stopped atomic.Bool
+}
+
+func (l *twoShards) Claim(ctx context.Context, e manifest.LedgerEpoch, value [32]byte, owners []ledger.Owner) error {
+	if l.stopped.Load() && value[0]%2 == 0 {
+		return ledger.ErrNotTried
+	}
+	return l.memoryLedger.Claim(ctx, e, value, owners)
+}
+
+func TestAStoppedShardHoldsBackOnlyItsOwnSlots(t *testing.T) {
+	const daily = 20_000
+	sound := 0
+	for j := range slotRound(daily / slotSize) {
+		sound += int(dayOf(ada.ID, someDay.Number).slot(j)[0]%2) * slotSize
+	}
+	l := new(twoShards)
+	q := newQuota(l, daily)
+	// These claims get no answer as the shard stops, and are as many as an issuer may have undecided.
+	walk := &q.tally(someDay.Number, ada).walk
+	q.with(someDay.Number, dayOf(ada.ID, someDay.Number), func(h *holding) {
+		for _, c := range walk.claim(h, maxUndecided) {
+			h.decide(c, problem.LedgerUnavailable)
+		}
+	})
+	l.stopped.Store(true)
+	had := 0
+	for ; had < sound; had += slotSize {
+		if n, err := q.takeFor(t.Context(), someDay, ada, slotSize); n != slotSize {
+			t.Fatalf("after %d of the sound shard's %d tokens: %v", had, sound, err)
+		}
+	}
+	if n, err := q.takeFor(t.Context(), someDay, ada, 1); n > 0 || !errors.Is(err, problem.LedgerUnavailable) {
+		t.Errorf("beyond those it got %d tokens, and the error %v", n, err)
+	}
+	if l.stopped.Store(false); had+drain(t, slots, q) != daily {
+		t.Error("the stopped shard's slots did not all come back with it")
+	}
+}
+
+// splitLedger refuses every receipt, as the ledger refuses all claimants that split its votes.
+type splitLedger struct{ memoryLedger }
+
+func (l *splitLedger) Claim(ctx context.Context, e manifest.LedgerEpoch, value [32]byte, owners []ledger.Owner) error {
+	if owners[0] != sealReader && owners[0] != sealWriter {
+		return ledger.ErrSplit
+	}
+	return l.memoryLedger.Claim(ctx, e, value, owners)
+}
+
+func TestOnlyAReceiptThatSomeIssuerWonUndoesACharge(t *testing.T) {
+	refunds := func(l spender) (n int) {
+		q := newQuota(l, 100)
+		for i := range 2 * maxReceipts {
+			if q.paidBefore(t.Context(), order{today: someDay}, q.tally(someDay.Number, ada), requestID{1}, []int{8}) {
+				n++
+			}
+			if q.paidBefore(t.Context(), order{today: someDay}, q.tally(someDay.Number, ada), requestID{1}, []int{9 + i}) {
+				t.Error("a receipt paid for more tokens than were signed")
+			}
+		}
+		return n
+	}
+	if won, split := refunds(new(memoryLedger)), refunds(new(splitLedger)); won != maxReceipts || split != 0 {
+		t.Errorf("%d charges were undone after a receipt was won, and %d after a split vote", won, split)
+	}
+}
