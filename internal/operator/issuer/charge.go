@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -24,7 +25,17 @@ type order struct {
 	witnessed time.Time
 	// today and yesterday are the ledger's epochs for those days' slots, and grants that for reserves. yesterday is zero if it is closed.
 	today, yesterday, grants manifest.LedgerEpoch
+	// breaks counts the token keys that have given way today because a shard had a break or stayed stopped.
+	breaks int
 	wallet
+}
+
+// today returns the tally that an order is charged to. A break costs a phone the tokens that it holds,
+// which are at most two batches, so each adds that many to the day's quota.
+func (q *quota) today(o order) *tally {
+	daily := q.of(o.who)
+	raised := min(uint64(daily)+uint64(2*o.breaks*daily.Batch()), math.MaxUint32) //nolint:gosec // Neither is negative.
+	return q.tallyOf(o.today.Number, tallyID{dayOf(o.who.ID, o.today.Number), uint32(raised)})
 }
 
 // wallet is what a request says of the phone's wallet.
@@ -80,8 +91,9 @@ func (s *server) charge(ctx context.Context, o order, had int) (bill, error) {
 		})
 	}
 	// The slots bound an account by its largest quota of the day. What it has had holds it to its present one.
-	owed, room := o.matured+wanted, max(int(s.quota.of(o.who))-had, 0)
-	if b.charged, refusal = s.take(ctx, o.today, s.quota.tally(o.today.Number, o.who), min(owed, room)); refusal == nil && owed > room {
+	today := s.quota.today(o)
+	owed, room := o.matured+wanted, max(int(today.daily)-had, 0)
+	if b.charged, refusal = s.take(ctx, o.today, today, min(owed, room)); refusal == nil && owed > room {
 		refusal = errQuota
 	}
 	b.ended = errors.Is(refusal, problem.QuotaExceeded)

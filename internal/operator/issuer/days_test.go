@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -66,6 +67,8 @@ type fleet struct {
 	lag time.Duration
 	// young has the log list no day before the first, like that of a new fleet.
 	young bool
+	// breaks is how many stand-in keys the first day has had.
+	breaks atomic.Uint32
 }
 
 func simulate(t *testing.T, test func(f *fleet, quota int)) {
@@ -119,7 +122,7 @@ func (f *fleet) refresh(context.Context) error { return nil }
 func (f *fleet) private(name keys.Name) (*signer.Key, bool) { return dailyKeys()[name.Epoch], true }
 
 func (f *fleet) latest() *manifest.Manifest {
-	today, epoch := uint32(time.Now().Unix()/86400), uint32((time.Since(f.began)+2*day-rotation)/day)
+	today, epoch := uint32(time.Now().Unix()/86400), uint32((time.Since(f.began)+2*day-rotation)/day)+f.breaks.Load()
 	if m, ok := f.manifests.Load([2]uint32{today, epoch}); ok {
 		return m.(*manifest.Manifest)
 	}
@@ -137,6 +140,10 @@ func (f *fleet) latest() *manifest.Manifest {
 		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: e, Tag: manifest.TagOf(listed(e).Key)})
 	}
 	amend.SetKeyPlan(m, plan)
+	if n := f.breaks.Load(); n > 0 {
+		m.StandIn = time.Since(f.began) < rotation
+		lives.Set(m, lives.Record{Breaks: []lives.Breaks{{Day: uint32(f.began.Unix() / 86400), Count: uint8(n)}}})
+	}
 	f.manifests.Store([2]uint32{today, epoch}, m)
 	return m
 }

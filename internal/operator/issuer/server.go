@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
@@ -229,7 +230,7 @@ func (s *server) sign(ctx context.Context, o order) ([]*token.Block, token.Balan
 	charging, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	s.quota.claimInherited(charging, o.today)
-	t := s.quota.tally(o.today.Number, o.who)
+	t := s.quota.today(o)
 	var id requestID
 	if o.counts {
 		id = o.id()
@@ -323,6 +324,7 @@ func (s *server) resolveNow(runs []token.Run) (o order, err error) {
 	o.witnessed = s.keys.witnessed()
 	o.today, err = quotaEpoch(m, o.witnessed)
 	o.yesterday, o.grants = yesterdayEpoch(m, o.today), grantEpoch(m, o.today)
+	o.breaks = lives.In(m).BreaksOn(o.today.Number)
 	return o, err
 }
 

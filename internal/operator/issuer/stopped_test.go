@@ -5,10 +5,12 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // twoShards is a ledger of which one shard can be stopped.
@@ -80,4 +82,29 @@ func TestOnlyAReceiptThatSomeIssuerWonUndoesACharge(t *testing.T) {
 	if won, split := refunds(new(memoryLedger)), refunds(new(splitLedger)); won != maxReceipts || split != 0 {
 		t.Errorf("%d charges were undone after a receipt was won, and %d after a split vote", won, split)
 	}
+}
+
+func TestBreaksCostAnAccountNoQuestionAndGiveItOnlyTwoBatchesEach(t *testing.T) {
+	simulate(t, func(f *fleet, quota int) {
+		p, answered := f.newPhone(), 0
+		f.await(0, 6)
+		for range manifest.KeysAhead {
+			for range (quota + 3) / 4 {
+				if ok, _ := p.ask(); ok {
+					answered++
+				}
+			}
+			if err := p.Refill(f.t.Context()); err != nil && !errors.Is(err, problem.QuotaExceeded) { // so that it has the most to lose
+				f.t.Fatal(err)
+			}
+			time.Sleep(time.Minute)
+			f.breaks.Add(1)
+		}
+		if answered += p.askAll(); answered < quota || answered > quota+manifest.KeysAhead*2*token.Quota(quota).Batch() {
+			f.t.Errorf("%d questions were answered", answered)
+		}
+		if f.await(1, 6); p.askAll() > quota+token.Quota(quota).NearReserve() {
+			f.t.Error("the next day's quota is raised too")
+		}
+	})
 }
