@@ -127,7 +127,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.seats.report(background, control, spender.Reachable)
+		g.seats.report(background, control, g.ledgerReport)
 		return nil
 	})
 	group.Go(func() error {

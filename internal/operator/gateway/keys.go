@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ const refreshTime = 300 * time.Millisecond
 var (
 	errRetiredKey = problem.New(problem.TokenExpired, "the token's key is not in the manifest")
 	errNoKey      = problem.New(problem.Unavailable, "no other gateway has given this one the key in use")
+	errKeyLost    = problem.New(problem.LedgerUnavailable, "a shard of the ledger has lost this key's tokens, and the next key is not logged yet")
 	errUnsureKey  = problem.New(problem.Unavailable, "the gateway does not know the token's key, and cannot reach the log")
 )
 
@@ -131,6 +133,15 @@ func (k *keys) tokenKey(id token.KeyID) (key tokenKey, known bool) {
 		key, known = set.tokens[id]
 	}
 	return key, known
+}
+
+// explain returns what a phone is told of the ledger's verdict. A shard that has had a break refuses the epoch in use for good.
+// But a phone that heard token-expired before the next key is logged could only try more tokens of the same key.
+func (s *keySet) explain(key tokenKey, verdict error) error {
+	if errors.Is(verdict, problem.TokenExpired) && key.epoch.Number >= s.manifest.Token.Epoch {
+		return errKeyLost
+	}
+	return verdict
 }
 
 func (k *keys) manifest() (*manifest.Manifest, uint64) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,8 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // The deputy may have missed the same rotation as the gateway, and the phone would give up a good token.
@@ -54,5 +57,15 @@ func TestADeputysWordDoesNotShowThatAKeyIsRetired(t *testing.T) {
 	}
 	if k.catchUp() {
 		t.Error("the gateway takes the deputy's manifest for the newest")
+	}
+}
+
+func TestALostKeyIsCalledExpiredOnlyOnceTheNextIsLogged(t *testing.T) {
+	key := tokenKey{epoch: &manifest.LedgerEpoch{Kind: manifest.Tokens, Number: 7}}
+	for inUse, want := range map[uint32]error{7: problem.LedgerUnavailable, 8: problem.TokenExpired} {
+		set := keySet{manifest: &manifest.Manifest{Token: manifest.TokenKey{Epoch: inUse}}}
+		if got := set.explain(key, problem.TokenExpired); !errors.Is(got, want) || set.explain(key, nil) != nil {
+			t.Errorf("with epoch %d in use: %v", inUse, got)
+		}
 	}
 }

@@ -48,7 +48,11 @@ func (s *seats) judgePools(ledgerFull float64) {
 }
 
 // serveRoom tells a question that has yet to draw which pools have room, and so does not learn its pool.
+// Without a ledger no pool can answer, and a question that fails before its draw raises no steering alarm.
 func serveRoom(q *request, _ []byte) error {
+	if !q.loop().ledger.Reachable() {
+		return errNoLedger
+	}
 	var waits [pool.Most]byte
 	for place := range waits {
 		waits[place] = byte(q.loop().seats.pools.each[place].Wait())

@@ -171,7 +171,9 @@ func (k *question) pay(q *request, n *node, header envelope.Header, key tokenKey
 	copy(q.in.pending.B, digest[:])
 	q.pause(waiting)
 	q.kind, q.spent = k, true
-	spend := l.ledger.Start(l.b, *key.epoch, digest, func(_ *link.Batch, err error) { l.do(func() { k.decide(q, err) }) })
+	spend := l.ledger.Start(l.b, *key.epoch, digest, func(_ *link.Batch, err error) {
+		l.do(func() { k.decide(q, l.keys.current().explain(key, err)) })
+	})
 	if k.message != nil && k.message.repeated && q.whole {
 		time.AfterFunc(slowSpend, func() { l.do(func() { k.resume(q, spend) }) })
 	}

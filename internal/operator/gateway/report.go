@@ -16,7 +16,7 @@ const lookEvery = timing.GatewayReport / 3
 
 // report tells the controller which seats this gateway reaches, until ctx ends. The controller
 // lists a seat only while most gateways do, since phones reach seats through them alone.
-func (s *seats) report(ctx context.Context, control *api.Client, canSpend func() bool) {
+func (s *seats) report(ctx context.Context, control *api.Client, ledger func() api.Report) {
 	var sent manifest.Roster
 	var sentAt time.Time
 	var directory uint64
@@ -27,7 +27,9 @@ func (s *seats) report(ctx context.Context, control *api.Client, canSpend func()
 			continue
 		}
 		sent, sentAt = reached, time.Now()
-		doubts, err := control.Report(ctx, api.Report{Reached: reached, NoLedger: !canSpend()})
+		report := ledger()
+		report.Reached = reached
+		doubts, err := control.Report(ctx, report)
 		if err != nil {
 			continue // The mirror reports a log that is down.
 		}
@@ -44,6 +46,15 @@ func (s *seats) report(ctx context.Context, control *api.Client, canSpend func()
 			}
 		}
 	}
+}
+
+// ledgerReport says what the gateway reaches of the ledger. The controller maps a shard away once most gateways have missed it for a while.
+func (g *gateway) ledgerReport() api.Report {
+	report := api.Report{NoLedger: !g.ledger.Reachable()}
+	if m, _ := g.keys.manifest(); m != nil {
+		report.StoppedShards = g.ledger.Stopped(m)
+	}
+	return report
 }
 
 func (s *seats) reached() manifest.Roster {

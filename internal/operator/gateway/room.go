@@ -7,7 +7,8 @@ import (
 
 const (
 	// A request may hold freeBytes before its token is accepted. Those that hold more share maxUnpaid.
-	freeBytes = 64 << 10
+	// A phone's message has up to 64 KiB of body, which padding makes 82 KiB. It sends a larger body in parts, which cost no token.
+	freeBytes = 96 << 10
 	maxUnpaid = 256 << 20
 	// maxTokenless is how much of that may be in use for a request to get more before it has shown a sound token.
 	maxTokenless = maxUnpaid * 3 / 4

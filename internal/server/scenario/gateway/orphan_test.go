@@ -47,8 +47,22 @@ func TestAnUploadThatIsCutShortCostsNoToken(t *testing.T) {
 	})
 }
 
+// A phone sends a body of over 64 KiB in parts, so this is its largest upload with a token.
+func TestAPhonesLargestMessageThatIsCutAtItsEndCostsNoToken(t *testing.T) {
+	simulate(t, "", func(w *bed) {
+		p := w.phone(strings.Repeat("q", 64<<10))
+		s := w.seal(p.Ask(false).Bytes())
+		c := w.open(s, nil)
+		c.send(s.bytes[:len(s.bytes)-1], false)
+		synctest.Wait()
+		c.hangUp()
+		p.finish(p.ask(), "1")
+		w.expectInferences(1)
+	})
+}
+
 // journal/bugs/quic-and-tcp-burn-a-token.md says why this is left.
-func TestKnownIssueAnUploadThatIsCutAfter64KiBCostsItsToken(t *testing.T) {
+func TestKnownIssueAnUploadThatIsCutAfter96KiBCostsItsToken(t *testing.T) {
 	simulate(t, "", func(w *bed) {
 		p := cutUpload(w, 200<<10)
 		p.refused(p.ask(), problem.TokenSpent)
