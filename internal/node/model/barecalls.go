@@ -1,7 +1,6 @@
 package model
 
 import (
-	"slices"
 	"strings"
 
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -12,20 +11,13 @@ import (
 
 // amongWords returns the form in which a call is read that the request does not demand.
 func (f *callForm) amongWords() *callForm {
-	if f.mark != "" {
-		return f
+	free := *f
+	if f.mark == "" {
+		free.mark, free.bare = f.open[:1], true
+	} else {
+		free.markless = f.tags != nil && tag.MatchString(f.afterMark())
 	}
-	bare := *f
-	bare.mark, bare.bare = f.open[:1], true
-	return &bare
-}
-
-// holdsCall reports whether words, less their white space, hold JSON that has a name, and either arguments or more after a tool's name.
-func (f *callForm) holdsCall(words string, tools []chat.Name) bool {
-	name := withoutSpace(f.afterMark())
-	return strings.Contains(words, name) &&
-		(strings.Contains(words, strings.TrimLeft(withoutSpace(f.named), `",`)) ||
-			slices.ContainsFunc(tools, func(tool chat.Name) bool { return strings.Contains(words, name+string(tool)+`",`) }))
+	return &free
 }
 
 // A guess is text that has begun like a bare call, after some words.
@@ -42,7 +34,7 @@ func (c *callReader) holdGuess() (dropped bool) {
 		return false
 	}
 	c.guess.calls, c.out.ToolCalls = append(c.guess.calls, c.out.ToolCalls...), nil
-	_, _, another := c.sees(c.form.between)
+	_, _, another := sees(c.unread, c.form.between)
 	if c.err == nil && (c.stage != afterCall || c.whole() || another && c.form.between != "") {
 		return false
 	}

@@ -96,15 +96,6 @@ func (s speaker) meansAfter(t *testing.T, messages, fields string, texts ...stri
 	return s.answers(t, bias, fmt.Sprintf(`{"messages":[%s],"temperature":0,"repeat_penalty":2,%s}`, messages, fields))
 }
 
-// says returns the answer of a model that wants to say some texts in their order, and then to stop.
-func (s speaker) says(t *testing.T, fields string, texts ...string) (chat.Output, error) {
-	bias := map[int]int{endToken: 60}
-	for i, text := range texts {
-		bias[s.tokenOf(text)] = 100 - 8*i
-	}
-	return s.answers(t, bias, chatOf("q", `"temperature":0,"repeat_penalty":10,`+fields))
-}
-
 const endToken = 2
 
 func (s speaker) tokenOf(text string) int { return 260 + '~' - ' ' + slices.Index(s.texts, text) }
@@ -363,5 +354,30 @@ func TestToolsWhoseCallsTheNodeCannotReadAreRefused(t *testing.T) {
 		if got, err := s.means(t, strictTool("{}")+`,"tool_choice":"none"`, text); err != nil || got.Text() != text {
 			t.Errorf("with no call allowed, %q came as %q: %v", text, got.Text(), err)
 		}
+	}
+}
+
+func TestLlamasModelMayQuoteAClosingTag(t *testing.T) {
+	const quotes = `{"note":"It says <a><parameter>20</parameter></a> mg"}`
+	texts := []string{asTags(quotes), asTags(`{"note":"<a>\n</parameter>\n</a>"}`)}
+	s, tool := speakerOf(t, templateWith(taggedCall, ""), texts), strictTool(`{"properties":{"note":{"type":"string"}}}`)
+	if got, err := s.means(t, tool, texts[0]); err != nil || argumentsOf(got) != quotes {
+		t.Errorf("in mid-line, it came as %s: %v", argumentsOf(got), err)
+	}
+	if got, err := s.means(t, tool, texts[1]); !errors.Is(err, errMarkInText) {
+		t.Errorf("on a line of its own, it came as %s: %v", argumentsOf(got), err)
+	}
+}
+
+func TestACallWithoutItsOpeningMarkIsMadeUnlessACallIsRequired(t *testing.T) {
+	call := asTags(`{"mg":200}`)
+	markless := "I have logged it.\n" + strings.TrimPrefix(call, "<tool_call>")
+	s, tool := speakerOf(t, templateWith(taggedCall, ""), []string{markless, markless + call}), strictTool(`{"properties":{"mg":{"type":"integer"}}}`)
+	if got, err := s.means(t, tool, markless); err != nil || argumentsOf(got) != `{"mg":200}` || got.Text() != "I have logged it." {
+		t.Errorf("it came as %q and %s: %v", got.Text(), argumentsOf(got), err)
+	}
+	// The grammar lets such an answer end only after a call with the mark, which may repeat the first.
+	if got, err := s.means(t, tool+`,"tool_choice":"required"`, markless+call); !errors.Is(err, errHiddenCall) {
+		t.Errorf("a required call came as %q and %s: %v", got.Text(), argumentsOf(got), err)
 	}
 }

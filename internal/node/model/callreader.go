@@ -29,14 +29,9 @@ type callReader struct {
 	stage callStage
 	calls int // that have been named
 	// name is that of the latest call, until it has been passed on.
-	name       chat.Name
-	parameters schema.Parameters
-	nesting    nesting
-	// argument is the one between whose tags the reader is. comma comes before the next.
-	argument schema.Argument
-	comma    string
-	// key is that argument's name, and passed as much of its JSON as has been passed on.
-	key, passed string
+	name    chat.Name
+	nesting nesting
+	tagged  *tagged
 }
 
 type callStage int
@@ -105,9 +100,9 @@ func (c *callReader) then(step func() bool) bool {
 	return true
 }
 
-// sees reports whether some marks come next, and their length. While it cannot tell, it says that they may.
-func (c *callReader) sees(marks string) (length int, does, may bool) {
-	rest := c.unread
+// sees reports whether a text starts with some marks, and their length. While it cannot tell, it says that it may.
+func sees(text, marks string) (length int, does, may bool) {
+	rest := text
 	for _, r := range withoutSpace(marks) {
 		if rest = strings.TrimLeft(rest, " \t\r\n"); rest == "" {
 			return 0, false, true
@@ -116,13 +111,26 @@ func (c *callReader) sees(marks string) (length int, does, may bool) {
 			return 0, false, false
 		}
 	}
-	return len(c.unread) - len(rest), true, true
+	return len(text) - len(rest), true, true
+}
+
+// firstOf returns the first of some marks in a text, and its index. If there is none, it returns the index from which the text may yet become one.
+func firstOf(text string, marks ...string) (at int, found string) {
+	at = len(text)
+	for _, mark := range marks {
+		if index := strings.Index(text, mark); index >= 0 && (found == "" || index < at) {
+			at, found = index, mark
+		} else if found == "" {
+			at = min(at, len(text)-overlap(text, mark))
+		}
+	}
+	return at, found
 }
 
 // expect returns a step that reads marks, and goes on to another.
 func (c *callReader) expect(marks string, next func() bool) func() bool {
 	return func() bool {
-		length, does, may := c.sees(marks)
+		length, does, may := sees(c.unread, marks)
 		if c.take(length); !may {
 			c.err = errBrokenCall
 		}
@@ -131,33 +139,37 @@ func (c *callReader) expect(marks string, next func() bool) func() bool {
 }
 
 func (c *callReader) words() bool {
-	length := strings.Index(c.unread, c.form.mark)
-	found := length >= 0
-	if !found {
-		length = len(c.unread) - overlap(c.unread, c.form.mark)
+	if c.form.mark == "" {
+		c.stage = inCall
+		return c.then(c.expect(c.form.open, c.toolName))
 	}
+	at, start := firstOf(c.unread, c.form.starts()...)
 	// White space before a call is the template's.
-	c.say(len(strings.TrimRight(c.unread[:length], " \n")))
-	return found && c.then(c.lead)
+	c.say(len(strings.TrimRight(c.unread[:at], " \n")))
+	return start != "" && c.then(func() bool { return c.lead(start) })
 }
 
-// lead tells a call from words that only hold its mark.
-func (c *callReader) lead() bool {
-	space, _, _ := strings.Cut(c.unread, c.form.mark)
+// lead tells a call from words that only hold its start.
+func (c *callReader) lead(start string) bool {
+	space, _, _ := strings.Cut(c.unread, start)
+	open, leads := c.form.open, c.form.leads(c.tools)
+	if start != c.form.mark {
+		open, leads = start, namesOf(c.tools, "", c.form.named)
+	}
 	undecided := false
-	for _, lead := range c.form.leads(c.tools) {
-		_, does, may := c.sees(c.form.mark + lead)
-		if c.form.mark == "" || does {
+	for _, lead := range leads {
+		_, does, may := sees(c.unread, start+lead)
+		if does {
 			if c.stage = inCall; c.form.bare && c.spoke {
 				c.guess = &guess{given: c.given}
 				c.guess.text.WriteString(c.unread)
 			}
-			return c.then(c.expect(c.form.open, c.toolName))
+			return c.then(c.expect(open, c.toolName))
 		}
 		undecided = undecided || may
 	}
 	if !undecided {
-		c.say(len(space) + len(c.form.mark))
+		c.say(len(space) + len(start))
 	}
 	return !undecided && c.then(c.words)
 }
@@ -184,10 +196,10 @@ func (c *callReader) toolName() bool {
 	if c.take(len(c.name)) == "" {
 		c.err = errOtherCall
 	}
-	c.calls, c.parameters, c.comma = c.calls+1, c.tools[c.name], ""
-	if c.form.tags == nil {
+	if c.calls++; c.form.tags == nil {
 		return c.then(c.expect(c.form.named+"{", c.begin(c.object)))
 	}
+	c.tagged = &tagged{parameters: c.tools[c.name], marks: c.form.valueMarks()}
 	return c.then(c.expect(c.form.named, c.begin(c.nextTag)))
 }
 
@@ -201,7 +213,6 @@ func (c *callReader) begin(next func() bool) func() bool {
 
 // pass adds to the latest call's arguments.
 func (c *callReader) pass(arguments string) {
-	c.passed += arguments
 	switch last := len(c.out.ToolCalls) - 1; {
 	case arguments == "":
 	case last >= 0 && c.name == "":
@@ -224,81 +235,13 @@ func (c *callReader) object() bool {
 
 func (c *callReader) nextCall() bool {
 	c.stage = afterCall
-	length, does, _ := c.sees(c.form.between)
+	length, does, _ := sees(c.unread, c.form.between)
 	if !does || length == 0 {
 		return false
 	}
 	c.take(length)
 	c.stage = inCall
 	return c.then(c.toolName)
-}
-
-func (c *callReader) nextTag() bool {
-	length, does, may := c.sees(c.form.tags.BeforeName)
-	if c.take(length); may {
-		return does && c.then(c.argumentName)
-	}
-	c.pass("}")
-	return c.then(c.nextCall)
-}
-
-func (c *callReader) argumentName() bool {
-	after := c.form.tags.AfterName
-	stop := strings.TrimSpace(after)[:1]
-	end := strings.Index(c.unread, stop)
-	for _, known := range c.parameters.Names() { // which may hold that character
-		if strings.HasPrefix(c.unread, known+stop) {
-			end = max(end, len(known))
-		} else if strings.HasPrefix(known, c.unread) {
-			return false
-		}
-	}
-	if end < 0 {
-		return false
-	}
-	name := c.take(end)
-	var err error
-	if c.argument, err = c.parameters.Argument(name); err != nil {
-		c.err = errBrokenCall
-	}
-	c.pass(c.comma + quoted(name) + ":")
-	c.comma, c.key, c.passed = ",", name, ""
-	// Only the white space that the template itself writes after a name is no part of the value.
-	padding := after[len(strings.TrimRight(after, " \n")):]
-	return c.then(c.expect(after, func() bool {
-		if len(c.unread) < len(padding) {
-			return false
-		}
-		if c.unread = strings.TrimPrefix(c.unread, padding); c.argument.IsText() {
-			c.pass(`"`)
-		}
-		return c.then(c.value)
-	}))
-}
-
-// value passes on a text as it comes, and any other value once it is whole.
-func (c *callReader) value() bool {
-	after := c.form.tags.AfterValue
-	tag := strings.TrimSpace(after)
-	inQuotes := func(text string) string { text = quoted(text); return text[1 : len(text)-1] }
-	written, rest, ends := strings.Cut(c.unread, tag)
-	if !ends {
-		if c.argument.IsText() {
-			c.pass(inQuotes(c.take(len(c.unread) - max(overlap(c.unread, after), overlap(c.unread, tag)))))
-		}
-		return false
-	}
-	written, c.unread = strings.TrimSuffix(written, strings.TrimSuffix(after, tag)), rest
-	switch value, isValue := c.argument.Value(written, c.form.tags); {
-	case c.argument.IsText():
-		c.pass(inQuotes(written) + `"`)
-	case isValue:
-		c.pass(value)
-	default:
-		c.pass(quoted(written))
-	}
-	c.parameters = c.parameters.After(c.key, c.passed)
-	return c.then(c.nextTag)
 }
 
 func quoted(text string) string { return string(chat.Encode(text, len(text))) }

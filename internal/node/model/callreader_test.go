@@ -15,12 +15,12 @@ var (
 	bareForm   = (&callForm{open: `{"name": "`, named: `", "parameters": `, close: "}", between: `}{"name": "`}).amongWords()
 	taggedForm = &callForm{
 		mark: "<c>", open: "<c><f=", named: ">\n", close: "</f></c>", between: "</f></c><c><f=",
-		tags: &schema.Tags{BeforeName: "<p=", AfterName: ">\n", AfterValue: "\n</p>", Words: map[string]string{"None": "null"}},
+		tags: &schema.Tags{BeforeName: "<p=", AfterName: ">\n", AfterValue: "\n</p>", End: "</f>", Words: map[string]string{"None": "null"}},
 	}
 )
 
-// readCalls returns what an answer comes to that arrives in pieces of so many characters.
-func readCalls(form *callForm, parameters, text, reason string, size int) (string, error) {
+// gatherCalls returns what an answer comes to that arrives in pieces of so many characters, and its finish reason.
+func gatherCalls(form *callForm, parameters, text, reason string, size int) (*chat.Output, string, error) {
 	g := schema.NewGrammar()
 	reader := form.reader(map[chat.Name]schema.Parameters{"f": g.Parameters(chat.Schema(parameters)), "ff": g.Parameters(nil)})
 	var gathered chat.Gathered
@@ -31,12 +31,20 @@ func readCalls(form *callForm, parameters, text, reason string, size int) (strin
 			event.Choices[0].FinishReason = &reason
 		}
 		if err := reader.rewrite(&event); err != nil {
-			return "", err
+			return nil, "", err
 		}
 		gathered.Add(event.Choices[0])
 	}
-	said := gathered.Choice().Message
-	parts := []string{said.Text(), finishReason(&event)}
+	return gathered.Choice().Message, finishReason(&event), nil
+}
+
+// readCalls is gatherCalls in one line.
+func readCalls(form *callForm, parameters, text, reason string, size int) (string, error) {
+	said, reason, err := gatherCalls(form, parameters, text, reason, size)
+	if err != nil {
+		return "", err
+	}
+	parts := []string{said.Text(), reason}
 	for _, call := range said.ToolCalls {
 		parts = append(parts, call.Function.Name+call.Function.Arguments)
 	}
@@ -127,8 +135,8 @@ func FuzzCallReader(f *testing.F) {
 	f.Add(`a <c>{"name": "f", "arguments": {"a":[1]}}</c>`)
 	f.Add(`a {"name": "f", "parameters": {"a":[1]}}{"name": "ff", "parameters": {}} b`)
 	f.Fuzz(func(t *testing.T, text string) {
-		for _, form := range []*callForm{jsonForm, bareForm, taggedForm} {
-			const parameters = `{"properties":{"w":{"type":"string"}}}`
+		for _, form := range []*callForm{jsonForm, bareForm, taggedForm, taggedForm.amongWords(), scripts["keys"].form()} {
+			const parameters = `{"properties":{"v":{},"w":{"type":"string"}}}`
 			whole, _ := readCalls(form, parameters, text, "stop", len(text))
 			if inPieces, _ := readCalls(form, parameters, text, "stop", 1); inPieces != whole {
 				t.Fatalf("%q is read as %q, and in pieces as %q", text, whole, inPieces)

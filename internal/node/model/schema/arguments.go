@@ -1,9 +1,9 @@
 package schema
 
 import (
-	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	"larchmere.example/blindlot/internal/wire/chat"
 )
@@ -12,6 +12,8 @@ import (
 type Parameters struct {
 	g       *Grammar
 	members []*member
+	// validators has one for each tool of the name. Few calls need them, so they are compiled on first use.
+	validators func() []*Validator
 }
 
 // Parameters reads a tool's schema. A tool with none takes any object.
@@ -27,7 +29,7 @@ func (g *Grammar) Parameters(s chat.Schema) Parameters {
 			members[i] = &member{id: g.count, types: objectType, closed: true}
 		}
 	}
-	return Parameters{g, members}
+	return Parameters{g, members, sync.OnceValue(func() []*Validator { return []*Validator{g.lenient.compileLeniently(s)} })}
 }
 
 // Names returns the names that the schema gives to arguments.
@@ -38,20 +40,12 @@ func (p Parameters) Names() (names []string) {
 	return names
 }
 
-// After returns what the other arguments may be once one has a value, such as a union's tag.
-func (p Parameters) After(name, value string) Parameters {
-	if len(p.members) == 1 {
-		return p
-	}
-	if left := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !p.g.allows(p.g.property(m, name), value) }); len(left) > 0 {
-		p.members = left
-	}
-	return p
-}
-
 // Or returns what the arguments of either of two tools with one name may be. The other may be zero.
 func (p Parameters) Or(other Parameters) Parameters {
-	return Parameters{p.g, union(p.members, other.members)}
+	if other.g == nil {
+		return p
+	}
+	return Parameters{p.g, union(p.members, other.members), func() []*Validator { return slices.Concat(p.validators(), other.validators()) }}
 }
 
 // JSON matches the arguments as one object.
@@ -64,6 +58,8 @@ func (p Parameters) JSON() string {
 type Tags struct {
 	// An argument is BeforeName, its name, AfterName, its value and AfterValue. Each of the three is more than white space.
 	BeforeName, AfterName, AfterValue string
+	// End is the mark that follows the last argument.
+	End string
 	// Words holds the JSON for the template's own spellings of null, true and false, such as None.
 	Words map[string]string
 }
@@ -79,7 +75,8 @@ func (p Parameters) Tagged(tags *Tags) string {
 		class: spellClass, letters: letters, anyName: spellClass(letters) + "*",
 		value: func(members []*member) string {
 			if typesOf(members)&stringType != 0 {
-				return g.Through(valueEnd, Row(), false)
+				// A text may go on after its closing tag. To end it there by force would cut one that quotes the tag.
+				return g.Through(valueEnd, Row(), false, whiteSpace.ReplaceAllString(tags.BeforeName, ""), whiteSpace.ReplaceAllString(tags.End, ""))
 			}
 			spellings := []string{g.value(members)}
 			for word, value := range tags.Words {
@@ -107,42 +104,4 @@ func (r *reader) allows(members []*member, text string) bool {
 	return err == nil && slices.ContainsFunc(members, func(m *member) bool {
 		return m.types&kind != 0 && (m.values == nil || slices.ContainsFunc(m.values, func(v any) bool { return r.valueKey(v) == key }))
 	})
-}
-
-// An Argument is what may stand between one name's tags.
-type Argument Parameters
-
-// Argument returns what a name's value may be. It fails if the schema has taken too much work to tell.
-func (p Parameters) Argument(name string) (Argument, error) {
-	var lists [][]*member
-	for _, m := range p.members {
-		// A member that does not know the name would allow it any value, and so make a number of a text that another member asks for.
-		if slices.Contains(m.names, name) {
-			lists = append(lists, p.g.property(m, name))
-		}
-	}
-	if len(lists) == 0 {
-		for _, m := range p.members {
-			lists = append(lists, p.g.further(m))
-		}
-	}
-	if !p.g.spend(len(p.members)) {
-		return Argument{}, errTooCostly
-	}
-	return Argument{p.g, union(lists...)}, nil
-}
-
-// IsText reports whether the argument can only be a text.
-func (a Argument) IsText() bool { return typesOf(a.members) == stringType }
-
-// Value returns the JSON of what a model wrote between the argument's tags, unless that is a text.
-// Tags spell null and "null" alike, so whatever reads as another value that the schema allows is taken for that.
-func (a Argument) Value(written string, tags *Tags) (string, bool) {
-	if typesOf(a.members)&stringType == 0 {
-		written = strings.TrimSpace(written)
-		return cmp.Or(tags.Words[written], written), true
-	}
-	value := cmp.Or(tags.Words[written], written)
-	listed := slices.ContainsFunc(a.members, func(m *member) bool { return slices.Contains(m.values, any(written)) })
-	return value, !listed && value == strings.TrimSpace(value) && !strings.HasPrefix(value, `"`) && a.g.allows(a.members, value)
 }

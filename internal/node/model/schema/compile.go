@@ -31,7 +31,9 @@ type compiler struct {
 	// keyword is the one that is being compiled.
 	keyword string
 	// rebased says that an "$id" around the schema has changed what its references mean.
-	rebased     bool
+	rebased bool
+	// lenient says that the schemas need not be strict tools'. A keyword that cannot be checked is then no error.
+	lenient     bool
 	patterns    map[string]*pattern
 	patternSize float64
 	err         error
@@ -46,6 +48,24 @@ func (c *compiler) compile(s chat.Schema) (*Validator, error) {
 	c.root, _ = root.(object)
 	c.known = map[uintptr]*Validator{}
 	return c.validator(root), c.err
+}
+
+// compileLeniently returns the validator of any tool's schema that has passed its check, or nil for a tool with none.
+func (c *compiler) compileLeniently(s chat.Schema) *Validator {
+	v, _ := c.compile(s) // It fails only on a missing schema.
+	return v
+}
+
+// decisive reports whether a keyword can say which type a value has. A lenient check that meets such a one, and cannot read it, gives up.
+// It passes over any other, as apps' own validators do with a "format" or a keyword that they do not know.
+func decisive(keyword string) bool {
+	return slices.Contains(partKeywords, keyword) || slices.Contains(namedKeywords, keyword) ||
+		slices.Contains([]string{"type", "enum", "const", "$ref", "$dynamicRef", "$recursiveRef"}, keyword)
+}
+
+func giveUp(run *Validation, _ any) bool {
+	run.exhausted = true
+	return false
 }
 
 func (c *compiler) fail(format string, args ...any) {
@@ -86,14 +106,22 @@ func (c *compiler) validator(schema any) *Validator {
 	c.rebased = c.rebased || c.rebases(s)
 	for _, c.keyword = range slices.SortedFunc(maps.Keys(s), cheapFirst) {
 		compile, checked := keywords[c.keyword]
+		var holds predicate
 		switch {
+		case c.lenient && c.keyword == "format":
 		case s[c.keyword] == nil && c.keyword != "const": // serializers write null for a keyword that is not set
 		case checked:
-			if holds := compile(c, s); holds != nil {
-				v.assertions = append(v.assertions, assertion{c.keyword, holds})
-			}
+			holds = compile(c, s)
 		case asksForSomething(c.keyword):
 			c.fail(`the node cannot check the schema's keyword %.64q: remove it, or put "x-" before its name if it is only a note`, c.keyword)
+		}
+		if c.lenient && c.err != nil {
+			if holds, c.err = nil, nil; decisive(c.keyword) {
+				holds = giveUp
+			}
+		}
+		if holds != nil {
+			v.assertions = append(v.assertions, assertion{c.keyword, holds})
 		}
 	}
 	return v
@@ -165,8 +193,9 @@ func (c *compiler) pattern(source string) *pattern {
 		}
 		p.re, err = regexp.Compile(parsed.String())
 	}
-	c.need(err == nil)
-	c.patterns[source] = p
+	if c.need(err == nil); err == nil {
+		c.patterns[source] = p
+	}
 	return p
 }
 

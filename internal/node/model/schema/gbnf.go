@@ -32,10 +32,14 @@ type Grammar struct {
 	remembered int
 	// begun holds the names, in their order, and gaps the white space of a start that the app has written.
 	begun, gaps []string
+	// lenient compiles the tools' schemas for [Parameters.Settle].
+	lenient compiler
 }
 
 // NewGrammar returns a grammar with no rules.
-func NewGrammar() *Grammar { return &Grammar{reader: newReader(), names: map[string]string{}} }
+func NewGrammar() *Grammar {
+	return &Grammar{reader: newReader(), names: map[string]string{}, lenient: compiler{lenient: true, patterns: map[string]*pattern{}}}
+}
 
 // Root returns the whole grammar of an answer that must match a piece.
 func (g *Grammar) Root(piece string) chat.Grammar {
@@ -225,7 +229,7 @@ func (g *Grammar) Through(mark, then string, optional bool, leads ...string) str
 		}
 		return strings.Join(next, "|")
 	}
-	key := fmt.Sprintf("%q %s %t", mark, then, optional)
+	key := fmt.Sprintf("%q %s %t %q", mark, then, optional, leads)
 	// after matches the rest of a text that ends in the start of the mark, and mention that of one which ends in the mark and the start of a lead.
 	var after, mention func(start string) string
 	after = func(start string) string {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"maps"
 	"math/big"
 	"slices"
@@ -99,12 +100,21 @@ var types = map[string]predicate{
 	},
 }
 
+// pythonTypes are names that tools which are not strict give to types, beside the standard's in capitals.
+var pythonTypes = map[string]string{"str": "string", "int": "integer", "float": "number", "bool": "boolean", "list": "array", "dict": "object"}
+
 func compileType(c *compiler, s object) predicate {
 	listed := s["type"]
 	if is[string](listed) {
 		listed = []any{listed}
 	}
-	names := slices.Compact(slices.Sorted(slices.Values(c.names(listed))))
+	names := c.names(listed)
+	for i, name := range names {
+		if lower := strings.ToLower(name); c.lenient {
+			names[i] = cmp.Or(pythonTypes[lower], lower)
+		}
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	c.need(all(names, func(name string) bool { return types[name] != nil }))
 	return func(run *Validation, value any) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return types[name](run, value) })
