@@ -52,6 +52,7 @@ So are its paths and the names of its tests: older entries come from before the 
 
 - [sealing](sealing.md): The sealed layers
 - [resuming](resuming.md): Answers that outlive their connections
+- [full-memories](full-memories.md): A full memory keeps its promises
 - [links](links.md): Links in place of HTTP/2
 - [silence](silence.md): Telling a silent machine from a slow one
 - [lost-zone](lost-zone.md): Where the seconds go when a zone is lost

@@ -37,7 +37,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | Script `browser-loses-two-relays` | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
-| A slow downlink loses its answer | `held.AnAnswerIsForgottenWhileItsPhoneIsStillFetchingIt` | [Attempt](bugs/lost-packet-is-taken-for-silence.md) |
+| A slow downlink loses its answer | None. `held.AnAnswerIsKeptWhileItsPhoneIsStillFetchingIt` shows what is mended | [The rest of a fix](full-memories.md) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
 | A server fails long prompts | `model.AServerThatNeverReadALongPromptKeepsItsSeat` | [Three options](bugs/long-prompts-keep-seat.md) |
@@ -81,7 +81,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `admit.QuestionsFromTheOnsetOfASurgeAreRefusedLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt` | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
 | One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |
 | Hundreds of addresses | `admit.HundredsOfAddressesKeepNewQuestionsOut` | The same |
-| Forged parts or cancels | `held.AFloodOfForgedCancelsPutsOutATrueOne` | [The rest of a fix](bugs/floods-starve-parts-and-cancels.md) |
 | A route of over 600 ms | `gateway.ARouteOfOver600msIsTakenForAQueue` | [The rest of a fix](bugs/longer-route-to-gateways-throttles-relays.md) |
 | A chat keeps its slot | `model.AChatThatIsNotStreamedOutlastsItsPhone` | [Attempts](bugs/unstreamed-chat-keeps-slot.md) |
 | Embeddings wait for chats | `model.TextsThatAreKeptApartEachWaitForAChat` | [The cost of a fix](bugs/pooled-vectors-lose-text.md) |
@@ -112,6 +111,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | Limit | Why no fix can remove it | Shown by |
 |---|---|---|
 | A full node, a changed sender, a pool with many dead seats | A blind draw cannot avoid a slow node, and a free or further redraw would let servers steer. A sender under a new key sends what a stranger with a right guess does | |
+| Forged parts or cancels | [A node cannot tell them from true ones before their questions come](full-memories.md#what-stays) | `gateway.UnpaidPartsMakeRoomForNewOnes` |
 | A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, script `zone-cut-without-log` |
 | Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |
 | A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken`, `model.ACrashEndsQuestionsBesideAHeavyPhoto` |

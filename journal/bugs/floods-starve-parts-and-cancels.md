@@ -9,6 +9,4 @@ A part counts only once it is whole, or uploads that never end would fill the bo
 
 **Test.** `gateway.TestFloodsOfPartsAndCancelsShutOutNoOther`.
 
-**What is left.** A flood can put out a stored part, which its phone then sends again,
-or a cancel that has overtaken its question, which then runs for 8 s: `held.TestKnownIssueAFloodOfForgedCancelsPutsOutATrueOne`.
-A node cannot tell either from a forged one until the question has come, so any fixed memory can be filled. For a cancel that takes 65,536 forged ones while the question's token is being spent.
+**What was left** is in [full-memories](../full-memories.md).

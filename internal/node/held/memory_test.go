@@ -253,3 +253,18 @@ func TestTheBooksBalanceWhateverHappens(t *testing.T) {
 		t.Errorf("left over: %+v", table.memory)
 	}
 }
+
+func TestAHandOverThatCannotNameEveryAnswerNamesTheOpenOnesFirst(t *testing.T) {
+	table := newTable(4, 0)
+	var finished []*question
+	for i := range 5 {
+		at := epoch.Add(time.Duration(i) * time.Second)
+		q, a := start(t, table, at)
+		a.Append(nil, true, at)
+		finished = append(finished, q)
+	}
+	open, _ := start(t, table, epoch.Add(5*time.Second))
+	if got := table.Handles(epoch, 2); !slices.Equal(got, []envelope.Handle{open.secret.Handle(), finished[4].secret.Handle()}) {
+		t.Errorf("got %x", got)
+	}
+}

@@ -82,3 +82,22 @@ func BenchmarkSeatUse(b *testing.B) {
 		}
 	}
 }
+
+func TestAFloodOfChatsPutsOutOnlyTheOldestHomes(t *testing.T) {
+	b := newBalancer(2, 32)
+	turn := func(chat uint64, usable func(int) bool) int {
+		var owner salt
+		binary.BigEndian.PutUint64(owner[:], chat)
+		server := b.enter(owner, usable)
+		b.leave(server)
+		return server
+	}
+	second, either := func(server int) bool { return server == 1 }, func(int) bool { return true }
+	const flood = 3 * maxHomes
+	for chat := range uint64(flood) {
+		turn(1+chat, second)
+	}
+	if recent, oldest := turn(flood-maxHomes+2, either), turn(1, either); recent != 1 || oldest != 0 || len(b.homes)+len(b.formerHomes) > 2*maxHomes {
+		t.Errorf("a recent chat went to server %d and the oldest to %d, with %d known", recent, oldest, len(b.homes)+len(b.formerHomes))
+	}
+}

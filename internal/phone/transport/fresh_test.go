@@ -15,3 +15,18 @@ func TestAFreshRequestClosesTheIdleConnectionsToEveryServer(t *testing.T) {
 		t.Error("a connection that is in doubt is still kept")
 	}
 }
+
+func TestOnlyTheNewestIdleConnectionsAreKept(t *testing.T) {
+	t.Parallel()
+	_, p, oldest := stock(t, nil, echo)
+	p.try(get(t.Context(), oldest, Options{})).want(t, nil)
+	newest := oldest
+	for range maxIdle + 1 {
+		_, _, newest = stock(t, nil, echo)
+		p.try(get(t.Context(), newest, Options{})).want(t, nil)
+	}
+	if p.Connected(oldest) || !p.Connected(newest) {
+		t.Error("the oldest connection is kept, or the newest is not")
+	}
+	p.try(get(t.Context(), oldest, Options{})).want(t, nil)
+}

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -521,5 +522,22 @@ func TestARequestWithTimeToSpareOffersNoTicket(t *testing.T) {
 	defer p.Transport.mu.Unlock()
 	if p.conns[0].quic.conn.ConnectionState().TLS.DidResume {
 		t.Error("the relay can link the two visits")
+	}
+}
+
+func TestOnlyTheNewestTicketsAreKept(t *testing.T) {
+	t.Parallel()
+	party := fronttest.NewParty(t)
+	r, p := party.Start(t), newPhone(t, party)
+	p.mu.Lock()
+	for range maxTickets {
+		p.Transport.tickets = append(p.Transport.tickets, &Ticket{issuer: new(x509.Certificate), issued: p.now()})
+	}
+	p.mu.Unlock()
+	if err := p.Connect(t.Context(), r.URL("")); err != nil {
+		t.Fatal(err)
+	}
+	if eventually(t, func() bool { return p.hasTicket("127.0.0.1") }); p.tickets() != maxTickets {
+		t.Errorf("%d tickets are kept", p.tickets())
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
@@ -90,5 +91,27 @@ func TestQuestionsWhosePartsNeverComeDoNotCloseTheSeat(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestPartsThatFillALinkAreRefusedAndShutOutNoText(t *testing.T) {
+	simulateUntapped(t, func(w *bed) {
+		w.engine, w.hasty = echo, true
+		text, part := w.phone("q"), must(seal.NewPart(0, make([]byte, 900<<10))).Bytes()
+		w.changeWay(0, func(p *simnet.Path) { p.Cut = true })
+		var parts []*call
+		for range 50 {
+			parts = append(parts, w.post(part, nil))
+		}
+		asked := text.ask()
+		time.Sleep(10 * time.Millisecond)
+		w.changeWay(0, func(p *simnet.Path) { p.Cut = false })
+		if first, last := parts[0].refusal(), parts[len(parts)-1].refusal(); first != nil || !errors.Is(last, problem.Busy) {
+			w.t.Errorf("the first part got %v, and the last %v", first, last)
+		}
+		err := asked.refusal()
+		if text.read(asked); string(text.text) != "q" {
+			w.t.Errorf("the text got %q, %v", text.text, err)
+		}
 	})
 }
