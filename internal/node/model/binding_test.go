@@ -381,3 +381,16 @@ func TestACallWithoutItsOpeningMarkIsMadeUnlessACallIsRequired(t *testing.T) {
 		t.Errorf("a required call came as %q and %s: %v", got.Text(), argumentsOf(got), err)
 	}
 }
+
+// llama.cpp's own compiler loops for ever on the second pattern, and crashes on the third. It is only shown them.
+func TestLlamaIsLedByAPatternOrElseLeftFree(t *testing.T) {
+	const arguments = `{"name":"Zoë O'Néil"}`
+	const call = "<tool_call>\n" + `{"name": "f", "arguments": ` + arguments + "}\n</tool_call>"
+	s := speakerOf(t, templateWith(jsonCall, ""), []string{call})
+	for pattern, strict := range map[string]bool{`^[\p{L} '-]+$`: true, `^a]|(?i)\bzOË`: true, `^{,3}$`: false, `^(?!a)(a*)*$`: false} {
+		tool := strings.Replace(strictTool(`{"properties":{"name":{"type":"string","pattern":`+quoted(pattern)+`}}}`), "true", fmt.Sprint(strict), 1)
+		if got, err := s.means(t, tool+`,"tool_choice":"required"`, call); err != nil || argumentsOf(got) != arguments {
+			t.Errorf("under %s, it came as %s: %v", pattern, argumentsOf(got), err)
+		}
+	}
+}

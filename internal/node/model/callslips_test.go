@@ -152,7 +152,7 @@ func TestATextBetweenTagsEndsWhereItsModelMeant(t *testing.T) {
 		"\nlast" + end + "\n</parameter>":                            fails,
 		"\n    null\n    </parameter>":                               fails,
 		"\r\nibuprofen\r\n</parameter>":                              fails,
-		"\nibuprofen\n</param>\n<parameter=mg>\n2\n</parameter>":  fails,
+		"\nibuprofen\n</param>\n<parameter=mg>\n2\n</parameter>":     fails,
 	} {
 		for size := 1; size <= len(start+written+end); size++ {
 			_, got, err := appGets(scripts["tags"].form(), slipSchema, start+written+end, size)

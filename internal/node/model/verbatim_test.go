@@ -56,7 +56,7 @@ func hear(t *testing.T, answer []byte) (h hearing) {
 
 func TestAnAnswerIsWhatLlamasModelWrote(t *testing.T) {
 	const call = "<tool_call>\n" + `{"name": "f", "arguments": {"mg":`
-	tools := strictTool(`{"type":"object","properties":{"mg":{"type":"number"}}}`)
+	tools := strictTool(`{"type":"object","properties":{"mg":{"type":"number"}},"additionalProperties":false}`)
 	type speech struct {
 		tokens                           []string
 		fields                           string

@@ -36,6 +36,7 @@ type compiler struct {
 	lenient     bool
 	patterns    map[string]*pattern
 	patternSize float64
+	classCost   int
 	err         error
 }
 
@@ -173,53 +174,46 @@ type pattern struct {
 	re *regexp.Regexp
 	// width bounds the places in the pattern that are tried on one byte.
 	width int
+	// unspellable says why no grammar can lead a model to the texts that match, if that is so.
+	unspellable error
 }
 
 func (c *compiler) pattern(source string) *pattern {
 	if known := c.patterns[source]; known != nil || c.err != nil {
 		return known
 	}
-	p := new(pattern)
-	parsed, err := parseExpression(asJavaScriptReads(source))
-	if err == nil {
-		shape := shapeOf(parsed)
-		if c.patternSize += shape.size; c.patternSize > maxPatternSize {
-			c.fail("the schemas' patterns are too large in all, with their counts written out")
-			return nil
-		}
-		p.width = int(shape.size) // a match may start at any byte
-		if parsed.Op == syntax.OpConcat && parsed.Sub[0].Op == syntax.OpBeginText {
-			p.width = int(min(shape.size, max(shape.starts, shape.live, shape.moves)))
-		}
-		p.re, err = regexp.Compile(parsed.String())
+	p, err := c.newPattern(source)
+	if err != nil {
+		c.fail("%w", err)
+		return nil
 	}
-	if c.need(err == nil); err == nil {
-		c.patterns[source] = p
-	}
+	c.patterns[source] = p
 	return p
+}
+
+func (c *compiler) newPattern(source string) (*pattern, error) {
+	if c.classCost += classCost(source); c.classCost > maxClassCost {
+		return nil, errCostlyClasses
+	}
+	parsed, err := parseSchemaPattern(source)
+	if err != nil {
+		return nil, err
+	}
+	shape := shapeOf(parsed)
+	if c.patternSize += shape.size; c.patternSize > maxPatternSize {
+		return nil, fault("the schemas' patterns are too large in all, with their counts written out")
+	}
+	p := &pattern{width: int(shape.size)} // a match may start at any byte
+	if parsed.Op == syntax.OpConcat && parsed.Sub[0].Op == syntax.OpBeginText {
+		p.width = int(min(shape.size, max(shape.starts, shape.live, shape.moves)))
+	}
+	if p.re, err = regexp.Compile(parsed.String()); err != nil {
+		return nil, fault("a pattern is too large") // the parser's own error quotes the pattern
+	}
+	_, p.unspellable = checkedTree(anywhere(parsed))
+	return p, nil
 }
 
 func (p *pattern) matches(run *Validation, text string) bool {
 	return run.spend(1+len(text)*(p.width+1)/matchesPerStep) && p.re.MatchString(text)
-}
-
-var (
-	classOrEscapeOrDot = regexp.MustCompile(class + `|\\.|\.`)
-	// spaces spells \s and \S, within a class, as JavaScript reads them. Go's hold only ASCII.
-	spaces = strings.NewReplacer(`\\`, `\\`,
-		`\s`, `\t-\r \xa0\u1680\u2000-\u200a\u2028-\u2029\u202f\u205f\ufeff\u3000-\u3000`,
-		`\S`, `\x00-\x08\x0e-\x1f!-\x9f\xa1-\u167f\u1681-\u1fff\u200b-\u2027\u202a-\u202e\u2030-\u205e\u2060-\u2fff\u3001-\ufefe\uff00-\x{10ffff}`)
-)
-
-// asJavaScriptReads spells a pattern so that Go reads it as JSON Schema means it.
-func asJavaScriptReads(source string) string {
-	return classOrEscapeOrDot.ReplaceAllStringFunc(source, func(piece string) string {
-		switch piece {
-		case ".":
-			return `[^\n\r\u2028\u2029]`
-		case `\s`, `\S`:
-			piece = "[" + piece + "]"
-		}
-		return spaces.Replace(piece)
-	})
 }

@@ -53,7 +53,7 @@ func (e *Expression) Whole() (*regexp.Regexp, error) {
 	return whole, nil
 }
 
-// Expression matches just the texts that an expression does.
+// Expression matches the texts that an expression does. It passes over \b, and over an anchor that stands at neither end.
 func (g *Grammar) Expression(e *Expression) string { return Row(g.spell(asTree(e.parsed), spellClass)) }
 
 // spell writes a tree, or nothing if it matches only the empty text. class spells the pairs of a class's ranges.
@@ -113,6 +113,7 @@ func literalRanges(r rune, flags syntax.Flags) []rune {
 	for other := unicode.SimpleFold(r); flags&syntax.FoldCase != 0 && other != r; other = unicode.SimpleFold(other) {
 		ranges = append(ranges, other, other)
 	}
+	slices.Sort(ranges)
 	return ranges
 }
 

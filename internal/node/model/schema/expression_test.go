@@ -2,10 +2,14 @@ package schema
 
 import (
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
+	"unicode/utf16"
+
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 func aPattern(random *rand.Rand, depth int) string {
@@ -56,7 +60,7 @@ func TestAPatternWithoutAnchorsAllowsTheSameTextsOnceItHasThem(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		pattern := pick(random, "", "^") + aPattern(random, 1) + pick(random, "", "", "|"+aPattern(random, 0)) + pick(random, "", "$", `\$`, `\\$`)
 		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
-		if NewGrammar().check(schema) != nil {
+		if parseAndCheck(withSchema(string(schema))) != nil {
 			continue
 		}
 		tried++
@@ -74,5 +78,104 @@ func TestAPatternWithoutAnchorsAllowsTheSameTextsOnceItHasThem(t *testing.T) {
 	}
 	if tried < 200 {
 		t.Errorf("only %d patterns passed the checks", tried)
+	}
+}
+
+func TestAPatternMayUseWhatGoReads(t *testing.T) {
+	// The first text matches, and the second does not.
+	for pattern, texts := range map[string][2]string{
+		`^[\p{L} '-]+$`:                {"Zoë O'Néil 李𝒜", "R2"},
+		`^\p{Script=Greek}\P{Letter}$`: {"α1", "αβ"},
+		`^\u{1F600}$`:                  {"😀", "u"},
+		`(?i)^(mg|µg|é)$`:              {"É", "kg"},
+		`(?s)^a.b$`:                    {"a\nb", "ab"},
+		`^a.b$`:                        {"a b", "a\rb"},
+		`^(?<dose>\d+) (?P<unit>mg)$`:  {"5 mg", "5 g"},
+		`^a$|^b$`:                      {"b", "ab"},
+		`\Aa]}\z`:                      {"a]}", "a"},
+		`^[[:alpha:].]\s$`:             {".\u00a0", "1 "},
+	} {
+		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
+		if err := parseAndCheck(withSchema(string(schema))); err != nil {
+			t.Errorf("%s: %v", pattern, err)
+			continue
+		}
+		grammar := bound(t, string(schema))
+		for i, text := range texts {
+			plain, _ := json.Marshal(text)
+			escaped := ""
+			for _, unit := range utf16.Encode([]rune(text)) {
+				if escaped += string(rune(unit)); unit >= ascii || unit < ' ' {
+					escaped = strings.TrimSuffix(escaped, string(rune(unit))) + fmt.Sprintf(`\u%04x`, unit)
+				}
+			}
+			for _, written := range []string{string(plain), `"` + escaped + `"`} {
+				if want := i == 0; grammar.matches(written) != want || (validate(t, string(schema), written) == nil) != want {
+					t.Errorf("under %s, the grammar allows %s: %t, and the check gives %v", pattern, written, grammar.matches(written), validate(t, string(schema), written))
+				}
+			}
+		}
+	}
+}
+
+func TestAGrammarAllowsEachMatchOfAPatternWithAssertionsAnywhere(t *testing.T) {
+	letters, matched := []rune("aAb \n"), 0
+	var part func(random *rand.Rand, depth int) string
+	part = func(random *rand.Rand, depth int) (text string) {
+		for range 1 + random.IntN(3) {
+			if depth > 0 && random.IntN(3) == 0 {
+				text += pick(random, "(", "(?i:", "(?m:") + part(random, depth-1) + pick(random, "", "|"+part(random, depth-1)) + pick(random, ")", ")?", ")+")
+			} else {
+				text += pick(random, "a", "b", " ", "a*", "^", "$", `\b`, `\B`)
+			}
+		}
+		return text
+	}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		pattern := part(random, 2)
+		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
+		meant, grammar := regexp.MustCompile(pattern), bound(t, string(schema))
+		for range 50 {
+			var text string
+			for range random.IntN(5) {
+				text += string(letters[random.IntN(len(letters))])
+			}
+			if quoted, _ := json.Marshal(text); meant.MatchString(text) {
+				if matched++; !grammar.matches(string(quoted)) {
+					t.Fatalf("the grammar of %s forbids %q", pattern, text)
+				}
+			}
+		}
+	}
+	if matched < 5000 {
+		t.Errorf("only %d texts matched", matched)
+	}
+}
+
+func TestAToolThatIsNotStrictMayHaveAnyPattern(t *testing.T) {
+	for _, pattern := range []string{`^(?!a).*$`, `^(a*)*$`, `^\p{Emoji}$`, `^{,3}$`, `(`, "^" + strings.Repeat("a?", 400) + "$", strings.Repeat("a", 3000)} {
+		schema, _ := json.Marshal(map[string]string{"type": "string", "pattern": pattern})
+		tool := func(strict string) string {
+			return with(`"tools":[{"type":"function","function":{"name":"f","strict":` + strict + `,"parameters":{"properties":{"a":` + string(schema) + `}}}}]`)
+		}
+		if loose, strict := parseAndCheck(tool("false")), parseAndCheck(tool("true")); loose != nil || strict == nil || !bound(t, string(schema)).matches(`"any text"`) {
+			t.Errorf("%.40s gives %v, and in a strict tool %v", pattern, loose, strict)
+		}
+	}
+}
+
+func BenchmarkCostliestPatterns(b *testing.B) {
+	for name, pattern := range map[string]string{"classes": strings.Repeat(`\pL`, maxClassCost), "folded": "(?i)" + strings.Repeat(`[B-\x{1e942}]`, maxClassCost/3)} {
+		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := parseAndCheck(withSchema(string(schema))); err != nil {
+					b.Fatal(err)
+				}
+				g := NewGrammar()
+				g.Root(g.Value(chat.Schema(schema)))
+			}
+		})
 	}
 }

@@ -11,6 +11,12 @@ const maxExpanded = 128 << 10
 
 const errGrammar = fault("the grammar is not GBNF, or is too large")
 
+// These match an escape and a class of GBNF.
+const (
+	escape = `\\(?:[dDwWsSnrt[:punct:] ]|x[[:xdigit:]]{2}|u[[:xdigit:]]{4})`
+	class  = `\[\^?(?:` + escape + `|[^\\\[\]^[:cntrl:]])(?:` + escape + `|[^\\\[\][:cntrl:]])*\]`
+)
+
 // grammarToken matches white space, a comment, a string, a class, a count, a name with or without its ::=, or an operator.
 var grammarToken = regexp.MustCompile(`^(?s:\s+|#[^\r\n]*|"(?:` + escape + `|[^"\\\x00])*"|` + class + `|\{\d+(?:,\d*)?\}|[a-zA-Z0-9-]+(?:[ \t]*::=)?|[()|*+?.])`)
 

@@ -248,7 +248,11 @@ func compileCount[T any](countOf func(*Validation, T) int) func(*compiler, objec
 }
 
 func compilePattern(c *compiler, s object) predicate {
-	return only(c.pattern(as[string](c, s["pattern"])).matches)
+	p := c.pattern(as[string](c, s["pattern"]))
+	if p != nil && p.unspellable != nil && !c.lenient {
+		c.fail("%w", p.unspellable)
+	}
+	return only(p.matches)
 }
 
 func compileUniqueItems(c *compiler, s object) predicate {

@@ -303,15 +303,6 @@ func checkKeywords(s object) error {
 			return fault(`a list "` + keyword + `" in the schema is empty, so that no answer can meet it`)
 		}
 	}
-	patterns, _ := s["patternProperties"].(object)
-	for pattern := range patterns {
-		if err := checkPattern(pattern); err != nil {
-			return err
-		}
-	}
-	if pattern, ok := s["pattern"].(string); ok {
-		return checkSchemaPattern(pattern)
-	}
 	return nil
 }
 

@@ -37,10 +37,8 @@ func (g *Grammar) text(members []*member) string {
 	ways := 0
 	for _, m := range members {
 		least, most := m.counts("Length")
-		pattern := m.pattern()
-		var tree *syntax.Regexp
-		if ways++; pattern != "" && g.spend(64*len(pattern)) {
-			tree = wholeTree(asJavaScriptReads(pattern))
+		tree := g.treeOf(m.pattern())
+		if ways++; tree != nil {
 			ways += expressionWays(tree)
 		}
 		switch {
@@ -67,31 +65,50 @@ func (m *member) pattern() (pattern string) {
 	return pattern
 }
 
-// wholeTree returns the tree of the texts in which a checked pattern finds a match.
-func wholeTree(pattern string) *syntax.Regexp {
-	anyText := &syntax.Regexp{Op: syntax.OpStar, Sub: []*syntax.Regexp{{Op: syntax.OpAnyChar}}}
-	parsed, err := parseExpression(pattern)
+// treeOf returns the tree of the texts in which a pattern finds a match. It returns nil if the grammar is to leave the pattern out,
+// as it does with any that a tool which is not strict may have and that the node cannot spell.
+func (g *Grammar) treeOf(pattern string) *syntax.Regexp {
+	if pattern == "" || len(pattern) > maxPattern || !g.spend(64*len(pattern)+classCost(pattern)*maxReadingSteps/(2*maxClassCost)) {
+		return nil
+	}
+	tree, err := parseSchemaPattern(pattern)
+	if err == nil {
+		tree, err = checkedTree(anywhere(tree))
+	}
 	if err != nil {
-		return anyText
+		return nil
 	}
-	// open lets any text stand at one end of each alternative that lacks that end's anchor.
-	var open func(re *syntax.Regexp, anchor syntax.Op) *syntax.Regexp
-	open = func(re *syntax.Regexp, anchor syntax.Op) *syntax.Regexp {
-		if !holds(re, anchor) {
-			row := []*syntax.Regexp{re, anyText}
-			if anchor == syntax.OpBeginText {
-				slices.Reverse(row)
-			}
-			return &syntax.Regexp{Op: syntax.OpConcat, Sub: row}
-		}
+	return tree
+}
+
+// anywhere changes an expression into one for the whole texts in which it finds a match. A grammar passes over an anchor
+// that stands at neither end, and over \b. That makes it wider, and the check of the answer decides.
+func anywhere(re *syntax.Regexp) *syntax.Regexp {
+	return unanchored(unanchored(re, syntax.OpBeginText), syntax.OpEndText)
+}
+
+// unanchored lets any text stand at one end of each alternative that lacks that end's anchor.
+func unanchored(re *syntax.Regexp, anchor syntax.Op) *syntax.Regexp {
+	switch {
+	case re.Op == anchor:
+	case re.Op == syntax.OpAlternate && holds(re, anchor):
 		for i, sub := range re.Sub {
-			if re.Op == syntax.OpAlternate || holds(sub, anchor) {
-				re.Sub[i] = open(sub, anchor)
-			}
+			re.Sub[i] = unanchored(sub, anchor)
 		}
-		return re
+	case (re.Op == syntax.OpConcat || re.Op == syntax.OpCapture) && holds(re, anchor):
+		edge := 0
+		if anchor == syntax.OpEndText {
+			edge = len(re.Sub) - 1
+		}
+		re.Sub[edge] = unanchored(re.Sub[edge], anchor)
+	default:
+		row := []*syntax.Regexp{re, {Op: syntax.OpStar, Sub: []*syntax.Regexp{{Op: syntax.OpAnyChar}}}}
+		if anchor == syntax.OpBeginText {
+			slices.Reverse(row)
+		}
+		return &syntax.Regexp{Op: syntax.OpConcat, Sub: row}
 	}
-	return asTree(open(open(parsed, syntax.OpBeginText), syntax.OpEndText))
+	return re
 }
 
 func holds(re *syntax.Regexp, op syntax.Op) bool {

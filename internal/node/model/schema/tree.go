@@ -25,7 +25,7 @@ func itemsOf(items []*syntax.Regexp, re *syntax.Regexp) []*syntax.Regexp {
 		for _, r := range re.Rune {
 			items = append(items, &syntax.Regexp{Op: syntax.OpCharClass, Rune: literalRanges(r, re.Flags)})
 		}
-	case syntax.OpEmptyMatch, syntax.OpBeginText, syntax.OpEndText:
+	case syntax.OpEmptyMatch, syntax.OpBeginText, syntax.OpEndText, syntax.OpBeginLine, syntax.OpEndLine, syntax.OpWordBoundary, syntax.OpNoWordBoundary:
 	default:
 		items = append(items, re)
 	}

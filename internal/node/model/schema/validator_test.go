@@ -12,7 +12,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -235,17 +234,15 @@ func TestTheSchemasOfZodAndPydanticAreCheckedAsThoseLibrariesCheck(t *testing.T)
 }
 
 // These are the schemas that zod 4.7.4 writes.
-func TestKnownIssueFourOfZodsStringsAreRefused(t *testing.T) {
-	var refused []string
+func TestOnlyZodsStringsThatLookAheadAreRefused(t *testing.T) {
 	for name, schema := range map[string]string{
 		"duration": `{"type":"string","format":"duration","pattern":"^P(?:(\\d+W)|(?!.*W)(?=\\d|T\\d)(\\d+Y)?(\\d+M)?(\\d+D)?(T(?=\\d)(\\d+H)?(\\d+M)?(\\d+([.,]\\d+)?S)?)?)$"}`,
 		"hostname": `{"type":"string","format":"hostname","pattern":"^(?=.{1,253}\\.?$)[a-zA-Z0-9](?:[a-zA-Z0-9-]{0,61}[a-zA-Z0-9])?(?:\\.[a-zA-Z0-9](?:[-0-9a-zA-Z]{0,61}[0-9a-zA-Z])?)*\\.?$"}`,
 		"emoji":    `{"type":"string","format":"emoji","pattern":"^(?=[\\s\\S]*[\\p{Extended_Pictographic}\\p{Regional_Indicator}\\u20E3])[\\p{Extended_Pictographic}\\p{Emoji_Component}]+$"}`,
 		"base64":   `{"type":"string","format":"base64","contentEncoding":"base64","pattern":"^$|^(?:[0-9a-zA-Z+/]{4})*(?:(?:[0-9a-zA-Z+/]{2}==)|(?:[0-9a-zA-Z+/]{3}=))?$"}`,
 	} {
-		if err := parseAndCheck(withSchema(schema)); err != nil && strings.Contains(err.Error(), "a pattern may use only") {
-			refused = append(refused, name)
+		if err := parseAndCheck(withSchema(schema)); (err == nil) != (name == "base64") || err != nil && !strings.Contains(err.Error(), "look ahead") {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
-	known.Issue(t, len(refused) == 4, "refused for their patterns: %v", refused)
 }

@@ -116,7 +116,8 @@ func TestAToolIsShownAsTheAppWroteItWithAllPropertiesAtItsRoot(t *testing.T) {
 		`{"$ref":"#/$defs/a","$defs":{"a":{"required":["b"],"properties":{"b":{"const":1}}}}}`:                     `,"properties":{"b":{"const":1}},"required":["b"]`,
 		`{"oneOf":[{"required":["a"],"properties":{"a":{"const":1}}},{"properties":{"a":{"const":2},"b":false}}]}`: `,"properties":{"a":{"anyOf":[{"const":1},{"const":2}]},"b":false}`,
 	} {
-		if got := NewGrammar().Shown(chat.Schema(schema)); string(got) != schema[:len(schema)-1]+added+"}" {
+		// Another test says where objects are closed.
+		if got := NewGrammar().Shown(chat.Schema(schema)); strings.ReplaceAll(string(got), `,"additionalProperties":false`, "") != schema[:len(schema)-1]+added+"}" {
 			t.Errorf("%s is shown as %s", schema, got)
 		}
 	}
@@ -198,22 +199,6 @@ func TestAMarkBindsAModelOnlyWithALead(t *testing.T) {
 	}
 }
 
-func TestAToolsSchemaIsShownUnchanged(t *testing.T) {
-	const own = `{"required":["b"],"properties":{"a":{"type":"number"},"b":{"$ref":"#/$defs/b"}},"$defs":{"b":{"enum":[1]}}`
-	if got := NewGrammar().Shown(chat.Schema(own + "}")); string(got) != own+"}" {
-		t.Errorf("got %s", got)
-	}
-}
-
-// This is expected to fail: JSON Schema allows the property, but a small model that may add its own never stops.
-// It skips while the fault shows, and fails once it is gone, so that it is then made an ordinary test.
-func TestKnownIssueAnObjectGetsNoFurtherPropertyUnlessItSaysSo(t *testing.T) {
-	if !bound(t, `{"properties":{"a":{}}}`).matches(`{"a":1,"b":2}`) {
-		t.Skip("expected to fail, and did: the grammar forbids a further property")
-	}
-	t.Error("the known issue is gone")
-}
-
 func TestNestedAndNeighbouringUnionsStaySmall(t *testing.T) {
 	var rules []string
 	for i := range 12 {
@@ -275,4 +260,21 @@ func BenchmarkGrammar(b *testing.B) {
 		g.Root(g.Value(chat.Schema(schema)))
 	}
 	b.ReportMetric(float64(len(schema)), "schema-bytes")
+}
+
+// JSON Schema allows further properties where an object does not mention them, but a small model that may add its own never stops.
+func TestAModelIsShownWhichObjectsItsGrammarCloses(t *testing.T) {
+	if bound(t, `{"properties":{"a":{}}}`).matches(`{"a":1,"b":2}`) {
+		t.Error("the grammar allows a further property")
+	}
+	// A § stands where the shown schema closes an object.
+	for _, want := range []string{
+		`{"required":["b"],"properties":{"a":{"type":"number"},"b":{"$ref":"#/$defs/b"}},"$defs":{"b":{"items":{"properties":{"c":{"enum":[1]}}§}}}§}`,
+		`{"properties":{"a":{"type":"object"},"b":{"allOf":[{"properties":{"c":{}}},{"properties":{"d":{}}}]}},"additionalProperties":true}`,
+		`{"properties":{"a":{"default":{"properties":{"b":1}}}},"additionalProperties":false}`,
+	} {
+		if got := NewGrammar().Shown(chat.Schema(strings.ReplaceAll(want, "§", ""))); string(got) != strings.ReplaceAll(want, "§", `,"additionalProperties":false`) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
 }
