@@ -190,10 +190,29 @@ groups:
         expr: "blindlot_monitor_alerts > 0"
         labels: {severity: page}
         annotations: {summary: "The monitor found something in the public log."}
-      - alert: LedgerVoid
-        expr: "blindlot_ledger_void == 1"
+      - alert: LedgerBreak
+        expr: "max(blindlot_controller_ledger_breaks) > (max(max_over_time(blindlot_controller_ledger_breaks[5m] offset 1h)) or vector(0))"
         labels: {severity: page}
-        annotations: {summary: "Most disks of one shard were damaged, and its open epochs are void."}
+        annotations: {summary: "In the last hour a shard lost its spends or stayed stopped, and the token key gave way."}
+      - alert: StandInKey
+        expr: "max(blindlot_controller_stand_in_seconds) > 0"
+        labels: {severity: page}
+        annotations: {summary: "A stand-in token key is in use. Apps of earlier releases may fail until its promise ends."}
+      - alert: TokenKeyStuck
+        expr: "max(blindlot_controller_token_key_stuck) == 1"
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A shard refuses the token key in use, and the next key cannot take over."}
+      - alert: ShardLeftOut
+        expr: "max(blindlot_controller_shards_left_out) > 0"
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "A ledger shard takes no tokens of the key in use, so the others carry its load."}
+      - alert: LedgerUpgradeUnfinished
+        expr: "max(blindlot_controller_shards_trusting_disks) > 0"
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "A shard is still in life 0, in which it trusts its disks."}
       - alert: LedgerMending
         expr: "max_over_time(blindlot_ledger_mending[1h]) == 1"
         labels: {severity: ticket}

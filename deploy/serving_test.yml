@@ -223,7 +223,6 @@ tests:
   - name: trouble on a question's path
     interval: 1m
     input_series:
-      - {series: 'blindlot_ledger_void', values: 0x5 1x25}
       - {series: 'blindlot_ledger_commit_seconds_bucket{le="0.01"}', values: 0+100x5 500x25}
       - {series: 'blindlot_ledger_commit_seconds_bucket{le="0.1"}', values: 0+100x30}
       - {series: 'blindlot_ledger_commit_seconds_bucket{le="+Inf"}', values: 0+100x30}
@@ -237,7 +236,27 @@ tests:
         exp_samples: []
       - eval_time: 25m
         expr: *firing
-        exp_samples: [{labels: '{alertname="LedgerVoid"}', value: 1}, {labels: '{alertname="LedgerSlow"}', value: 1}, {labels: '{alertname="GatewayFailing"}', value: 1}, {labels: '{alertname="Overloaded"}', value: 1}, {labels: '{alertname="QuestionsFailing"}', value: 1}]
+        exp_samples: [{labels: '{alertname="LedgerSlow"}', value: 1}, {labels: '{alertname="GatewayFailing"}', value: 1}, {labels: '{alertname="Overloaded"}', value: 1}, {labels: '{alertname="QuestionsFailing"}', value: 1}]
+
+  - name: a break is answered by a stand-in for an hour, in an upgrade that is never finished
+    interval: 1m
+    input_series:
+      - {series: 'blindlot_controller_ledger_breaks', values: 0x70 1x330}
+      - {series: 'blindlot_controller_stand_in_seconds', values: 0x70 3540-60x58 0x270}
+      - {series: 'blindlot_controller_token_key_stuck', values: 0x70 1x10 0x320}
+      - {series: 'blindlot_controller_shards_left_out', values: 0x70 1x330}
+      - {series: 'blindlot_controller_shards_trusting_disks', values: 1x400}
+      - {series: 'blindlot_canary_answered_timestamp_seconds', values: 0+60x400}
+    promql_expr_test:
+      - eval_time: 65m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 75m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="LedgerBreak"}', value: 1}, {labels: '{alertname="StandInKey"}', value: 1}, {labels: '{alertname="TokenKeyStuck"}', value: 1}]
+      - eval_time: 390m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="ShardLeftOut"}', value: 1}, {labels: '{alertname="LedgerUpgradeUnfinished"}', value: 1}]
 
   - name: scanners fail some handshakes, and then a renewal leaves out the intermediate certificate
     interval: 1m

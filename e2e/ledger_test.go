@@ -119,12 +119,12 @@ func TestAFleetGrowsToAShardOfFiveWhichRestartsBesideADeadReplica(t *testing.T) 
 			})
 		}
 	}
-	rotateTo := func(epoch uint32, shardsOfNext ...uint16) {
+	rotateTo := func(epoch uint32, shards ...uint16) {
 		t.Helper()
 		succeed(t, "key", "rotate", "--dir", f.dir, "token")
 		f.awaitTokenEpoch(epoch)
-		if next, _ := f.loggedManifest().LedgerEpoch(manifest.Tokens, epoch+1); !slices.Equal(next.Shards, shardsOfNext) {
-			t.Fatalf("epoch %d has the shards %v, want %v", epoch+1, next.Shards, shardsOfNext)
+		if e, _ := f.loggedManifest().LedgerEpoch(manifest.Tokens, epoch); !slices.Equal(e.Shards, shards) {
+			t.Fatalf("epoch %d has the shards %v, want %v", epoch, e.Shards, shards)
 		}
 	}
 
@@ -150,10 +150,9 @@ func TestAFleetGrowsToAShardOfFiveWhichRestartsBesideADeadReplica(t *testing.T) 
 	rotateTo(2, 0, 1)
 	f.restart("issuer-3")
 	awaitUnaware(0)
-	rotateTo(3, 2)
 	onThree := f.wire()
 	spent := f.spendAll(onThree, 10)
-	rotateTo(4, 2)
+	rotateTo(3, 2)
 	f.wantRefused(onThree, problem.TokenSpent, spent)
 	f.spendAll(onThree, 10)
 

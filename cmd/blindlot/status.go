@@ -212,6 +212,9 @@ func printServers(w io.Writer, s clusterStatus) {
 		fmt.Fprintf(w, "  %s\tcosigned %d entries, %s\t%s\n", witness.Name, witness.Size, ago(witness.Time), cmp.Or(witness.Error, witness.KeepsNothing))
 	}
 	printLedger(w, s.Ledger)
+	if s.Fleet != nil && s.Fleet.Ledger != nil {
+		printLives(w, s.Fleet.Ledger)
+	}
 }
 
 func printGroup[T any](w io.Writer, title string, servers []serverStatus[T], describe func(*T) string) {

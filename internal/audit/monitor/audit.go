@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -271,7 +272,11 @@ func (a *audit) checkKeys(m *manifest.Manifest) {
 		return manifest.TokenKey{Epoch: k.Epoch, Key: k.Config, NotBefore: k.NotBefore, KeepUntil: k.KeepUntil}
 	}
 	a.checkKey("gateway", gateway(a.last.Gateway), gateway(m.Gateway))
-	a.checkKey("token", a.last.Token, m.Token)
+	a.checkKey("token", a.last.PromisedToken(), m.PromisedToken())
+	if m.StandIn && (m.Token.Epoch != a.last.Token.Epoch || !bytes.Equal(m.Token.Key, a.last.Token.Key)) {
+		a.report(true, KindStandIn, "the token key of epoch %d stands in for that of epoch %d until %s. That answers a fault of the ledger, and uses up phones' reserves",
+			m.Token.Epoch, m.PromisedToken().Epoch, m.PromisedToken().KeepUntil.UTC().Format(time.RFC3339))
+	}
 	a.checkComingKeys(m)
 	accepted := func(m *manifest.Manifest) int { return max(len(m.GatewayAccepted), len(m.TokenAccepted)) }
 	if n := accepted(m); n > maxAcceptedKeys && n > accepted(a.last) {
@@ -312,7 +317,27 @@ func (a *audit) checkKey(name string, old, key manifest.TokenKey) {
 	}
 }
 
+// checkLives reports a life that could vote in an epoch whose spends it lacks.
+func (a *audit) checkLives(m *manifest.Manifest) {
+	record, err := lives.Read(m)
+	if err != nil {
+		a.report(true, KindBadEntry, "%v", err)
+	}
+	for _, life := range record.Lives {
+		old := lives.Of(a.last, life.Shard)
+		forgot := life.Number > old.Number && life.Origin == lives.Broken
+		switch {
+		case old.Origin == lives.Unborn || len(a.last.Ledger) == 0: // it has had no epoch
+		case life.Number < old.Number || life.First < old.First || life.Last < old.Last || forgot && life.First <= old.Last:
+			a.report(true, KindBadEntry, "life %d of ledger shard %d cannot follow life %d", life.Number, life.Shard, old.Number)
+		case forgot:
+			a.report(false, KindKey, "ledger shard %d lost its spends, and takes no tokens of epochs before %d", life.Shard, life.First)
+		}
+	}
+}
+
 func (a *audit) checkLedger(m *manifest.Manifest) {
+	a.checkLives(m)
 	before := homes.Epochs(a.last)
 	for _, e := range homes.Epochs(m) {
 		old, open := homes.Find(before, e.Kind, e.Number)

@@ -27,6 +27,7 @@ const (
 	KindUnheard     Kind = "fleet-unheard"
 	KindFlapping    Kind = "flapping"
 	KindKey         Kind = "key"
+	KindStandIn     Kind = "stand-in"
 	KindTrustRoot   Kind = "trust-root"
 	KindHardware    Kind = "hardware"
 	KindBadEntry    Kind = "bad-entry"

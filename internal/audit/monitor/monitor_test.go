@@ -20,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
@@ -332,6 +333,17 @@ func TestAlerts(t *testing.T) {
 					amend.SetKeyPlan(m, manifest.KeyPlan{Coming: []manifest.ComingKey{{Epoch: m.Token.Epoch + 1, Tag: manifest.KeyTag{tag}}}})
 				})
 			}
+		}},
+		"a stand-in": {monitor.KindStandIn, func(w *world) {
+			w.Log.Update(func(m *manifest.Manifest) {
+				m.StandIn, m.TokenAccepted = true, []manifest.TokenKey{m.Token}
+				m.Token.Epoch, m.Token.Key = m.Token.Epoch+1, []byte("next")
+			})
+		}},
+		"a break that keeps the epoch in use": {monitor.KindBadEntry, func(w *world) {
+			w.Log.Update(func(m *manifest.Manifest) {
+				lives.Set(m, lives.Record{Lives: []lives.Life{{Number: 9, Origin: lives.Broken, First: m.Token.Epoch, Last: m.Token.Epoch}}})
+			})
 		}},
 		"a short-lived key":     {monitor.KindKey, func(w *world) { w.wait(time.Hour); w.rotate(0, time.Minute, 1) }},
 		"a key replaced early":  {monitor.KindKey, func(w *world) { w.rotate(0, time.Hour, 1) }},

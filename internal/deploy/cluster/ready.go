@@ -72,6 +72,23 @@ func (c *Cluster) awaitLog(ctx context.Context) (api.Status, error) {
 	return status, err
 }
 
+// FoundLives ends life 0 of a ledger that an earlier release has stored, and waits until every shard has a later life.
+// All servers must run this release.
+func (c *Cluster) FoundLives(ctx context.Context) error {
+	return Await(ctx, func() error {
+		status, err := c.operator.Status(ctx)
+		if err != nil || status.Ledger == nil {
+			return err
+		}
+		if status.Ledger.Upgrade != nil {
+			if _, err := c.operator.FoundLives(ctx); err != nil {
+				return err
+			}
+		}
+		return status.Ledger.Trusting()
+	})
+}
+
 // AwaitHealthy waits until every server is ready, every seat is live that the operator has not taken out,
 // and every gateway has reached those seats.
 func (c *Cluster) AwaitHealthy(ctx context.Context) error {

@@ -13,8 +13,8 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 )
 
-// openRegions returns nil once every region takes tokens. A region that was added takes those of an epoch that opens afterwards,
-// and the next epoch is open already. So it has the coming keys skipped, as after a theft, which costs phones only their reserves.
+// openRegions returns nil once every region takes tokens. A region that was added takes those of an epoch that is mapped afterwards,
+// and an earlier release may have mapped the next. So it has the coming keys skipped, as after a theft, which costs phones only their reserves.
 func (c *Cluster) openRegions(ctx context.Context, status api.Status) (err error) {
 	i := slices.IndexFunc(status.Regions, func(r api.RegionStatus) bool { return !r.TakesTokens })
 	if i < 0 {
@@ -25,7 +25,6 @@ func (c *Cluster) openRegions(ctx context.Context, status api.Status) (err error
 			return fmt.Errorf("%s has not confirmed its ledger shards", r.Unconfirmed[0])
 		}
 	}
-	// A shard that first votes in an epoch which is in use cannot tell that it is new.
 	if err := ledger.AllVote(ctx, c.operator.Identity, c.operator.Config.Ledgers); err != nil {
 		return err
 	}

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
 func (c *controller) serveClock(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set(founding.Header, "1")
 	_ = json.NewEncoder(w).Encode(c.env.Now()) // a caller that has gone asks again
 }
 

@@ -30,6 +30,8 @@ type controller struct {
 	keys      *publicKeys
 	ledger    ledgerReports
 	binaries  *binaries
+	// askReleases asks servers, each at its URL, whether they know lives. It leaves out those that do not answer.
+	askReleases func(context.Context, map[mtls.Peer]string) map[string]bool
 	// peerClocks asks the other replicas for the time.
 	peerClocks func(context.Context) []time.Time
 	evictions  atomic.Int64
@@ -76,10 +78,14 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		defer client.CloseIdleConnections()
 		return peerClocks(ctx, cfg, client)
 	}
+	c.askReleases = func(ctx context.Context, servers map[mtls.Peer]string) map[string]bool {
+		return askReleases(ctx, id, servers)
+	}
 	env.Needs("binaries", c.binaries.readiness)
 	c.registerMetrics()
 	c.registerApprovalMetrics()
 	c.registerKeyMetrics()
+	c.registerLedgerMetrics()
 	env.Gauge("blindlot_controller_spenders_lacking_shards", "Servers that have not said that they know their region's ledger shards.",
 		func() float64 { return float64(len(c.unawareSpenders())) })
 	serve.FollowConfig(env, c.follow)

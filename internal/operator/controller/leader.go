@@ -38,8 +38,11 @@ type leader struct {
 	*controller
 	term  log.Term
 	watch *watch
-	began time.Time
-	state atomic.Pointer[state] // the last one committed; never changed in place
+	// shards and upgrade are what this leader has heard of the ledger.
+	shards  shardWatch
+	upgrade upgradeWatch
+	began   time.Time
+	state   atomic.Pointer[state] // the last one committed; never changed in place
 	// root is the one that phones will hold once they have the last entry, which may still wait for witnesses.
 	root atomic.Pointer[trustroot.Root]
 	// lost holds the digest of each release's binary that no replica in reach has.
@@ -114,6 +117,7 @@ func (l *leader) run(ctx context.Context) error {
 	defer aside.Wait()
 	defer stop()
 	aside.Go(func() { l.watchLost(ctx) })
+	aside.Go(func() { l.watchUpgrade(ctx) })
 
 	tick := time.NewTicker(stepEvery)
 	defer tick.Stop()

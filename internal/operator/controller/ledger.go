@@ -11,7 +11,6 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger"
-	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -24,8 +23,6 @@ const (
 	askSpendersEvery, askSpenderFor = time.Second, 3 * time.Second
 	// askAllEvery is how many rounds of those questions pass before the others are asked too, since their configs may have dropped a shard.
 	askAllEvery = 10
-	// voidWitnesses is how many replicas must call an epoch void. That does not stop a hostile replica, whose peers believe it and report too.
-	voidWitnesses = 2
 )
 
 // ledgerReports is what spenders and ledger replicas have told this replica of the log. It is safe for concurrent use.
@@ -43,28 +40,6 @@ func (r *ledgerReports) noteShards(spender string, known manifest.ShardMembers) 
 		r.shards = map[string]manifest.ShardMembers{}
 	}
 	r.shards[spender] = known
-}
-
-func (r *ledgerReports) noteVoid(replica string, epoch uint32) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.void == nil {
-		r.void = map[string]uint32{}
-	}
-	r.void[replica] = epoch
-}
-
-// isVoid reports whether some shard refuses all tokens of an epoch.
-func (r *ledgerReports) isVoid(epoch uint32) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	n := 0
-	for _, said := range r.void {
-		if said == epoch {
-			n++
-		}
-	}
-	return n >= voidWitnesses
 }
 
 // unaware returns, by role, the servers that have not said that they know the policy's shards in their region.
@@ -91,34 +66,6 @@ func (r *ledgerReports) unaware(p Policy) map[mtls.Role][]serve.Endpoint {
 		}
 	}
 	return all
-}
-
-func (l *leader) void(r *http.Request, epoch uint32) (struct{}, error) {
-	l.ledger.noteVoid(mtls.Caller(r).Name, epoch)
-	l.env.Log.Warn("a ledger replica says that a token epoch is void", "replica", mtls.Caller(r).Name, "epoch", epoch)
-	return struct{}{}, nil
-}
-
-// replacement lists a ledger replica's new machine in the manifest. A replica speaks only for itself.
-func (l *leader) replacement(r *http.Request, e replacements.Entry) (struct{}, error) {
-	e.Name = mtls.Caller(r).Name
-	if m := l.state.Load().manifest; !replacements.In(m).Lacks(e) || !l.policy().hasUseFor(m, e.Shard) {
-		return struct{}{}, nil
-	}
-	return struct{}{}, l.order(r, nil, func(d *draft) error {
-		replacements.Set(d.manifest, replacements.In(d.manifest).With(e))
-		return nil
-	})
-}
-
-// dropRetiredReplacements unlists the machines of shards that have been retired, so that a new shard may take the number.
-func (p Policy) dropRetiredReplacements(m *manifest.Manifest) {
-	replacements.Set(m, slices.DeleteFunc(replacements.In(m), func(e replacements.Entry) bool { return !p.hasUseFor(m, e.Shard) }))
-}
-
-// hasUseFor reports whether a shard has an open epoch, or is to get the next.
-func (p Policy) hasUseFor(m *manifest.Manifest, shard uint16) bool {
-	return slices.Contains(p.Shards, shard) || uses(homes.Epochs(m), shard)
 }
 
 // spendersToAsk returns, by role, the servers that one round asks for their shards.

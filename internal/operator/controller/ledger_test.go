@@ -14,28 +14,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
 )
 
-func TestAVoidEpochEndsAsSoonAsItsKeysPromiseAllows(t *testing.T) {
-	onCalendar(t, func(c *calendar) {
-		c.pass(2 * time.Hour)
-		c.l.ledger.noteVoid("ledger-0a", 1)
-		c.l.ledger.noteVoid("ledger-0a", 1)
-		c.pass(time.Minute)
-		c.wantEpochs(1, 1)
-		c.l.ledger.noteVoid("ledger-0b", 1)
-		c.pass(time.Minute)
-		c.wantEpochs(1, 2)
-
-		c.l.ledger.noteVoid("ledger-1a", 2)
-		c.l.ledger.noteVoid("ledger-1b", 2)
-		c.pass(58 * time.Minute)
-		c.wantEpochs(1, 2)
-		c.pass(3 * time.Minute)
-		c.wantEpochs(1, 3)
-		c.pass(5 * time.Hour)
-		c.wantEpochs(1, 3)
-	})
-}
-
 func TestANewShardGetsEpochsOnlyOnceEverySpenderKnowsItsMembers(t *testing.T) {
 	five := manifest.ShardMembers{1: {Quorum: 3, Names: []string{"a", "b", "c", "d", "e"}}}
 	other := manifest.ShardMembers{1: {Quorum: 2, Names: []string{"a", "b", "c"}}}
@@ -43,7 +21,7 @@ func TestANewShardGetsEpochsOnlyOnceEverySpenderKnowsItsMembers(t *testing.T) {
 		wantNext := func(shard uint16, members manifest.Members) {
 			c.t.Helper()
 			c.pass(24 * time.Hour)
-			next, _ := c.m.LedgerEpoch(manifest.Tokens, c.m.Token.Epoch+1)
+			next, _ := c.m.LedgerEpoch(manifest.Tokens, c.m.Token.Epoch)
 			for _, e := range []manifest.LedgerEpoch{next, c.m.Ledger[len(c.m.Ledger)-1]} {
 				if !slices.Equal(e.Shards, []uint16{shard}) || !amend.SameMembers(e.Members[1], members) {
 					c.t.Fatalf("got %+v, want shard %d and %v", e, shard, members)

@@ -146,7 +146,6 @@ func TestARegionOpensOnlyWithANewEpochThatEveryServerKnowsOf(t *testing.T) {
 				c.t.Errorf("in the new region, %s epoch %d has the shards %v", e.Kind, e.Number, e.Shards)
 			}
 		}
-		afterADay(false)
 		afterADay(true)
 
 		// A replica whose config is from before the region leads.

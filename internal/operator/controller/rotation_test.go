@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,12 +64,14 @@ type calendar struct {
 	m          *manifest.Manifest
 	clockError time.Duration
 	named      map[uint32]manifest.KeyTag
+	// debt is that of a phone which sees every manifest.
+	debt time.Time
 }
 
 func onCalendar(t *testing.T, story func(*calendar)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &calendar{t: t, named: map[uint32]manifest.KeyTag{}}
-		env := serve.Env{Now: func() time.Time { return time.Now().Add(c.clockError) }}
+		env := serve.Env{Log: slog.New(slog.DiscardHandler), Now: func() time.Time { return time.Now().Add(c.clockError) }}
 		c.l = &leader{controller: &controller{keys: memoryKeys(), env: env}, term: trueWitnesses{}}
 		c.l.peerClocks = func(context.Context) []time.Time { return nil }
 		c.l.cfg.Controller.Shards = []uint16{0}
@@ -89,6 +92,10 @@ func (c *calendar) change(apply func(*draft)) {
 	apply(d)
 	for _, kind := range keyKinds {
 		before, after := Policy{}.succession(c.m, kind), Policy{}.succession(d.manifest, kind)
+		if kind == api.TokenKey {
+			c.charge(after.name() != before.name())
+			before.inUse, after.inUse = c.m.PromisedToken(), d.manifest.PromisedToken()
+		}
 		if after.name() != before.name() && time.Now().Before(before.inUse.KeepUntil) || after.inUse.KeepUntil.Before(before.inUse.KeepUntil) {
 			c.t.Fatalf("the %s key's promise until %v was broken at %v", kind, before.inUse.KeepUntil, time.Now())
 		}
@@ -105,6 +112,16 @@ func (c *calendar) change(apply func(*draft)) {
 			c.t.Fatalf("token epoch %d is accepted, and the open epochs are %v", k.Epoch, c.m.Ledger)
 		}
 	}
+}
+
+func (c *calendar) charge(changed bool) {
+	if !changed {
+		return
+	}
+	if time.Until(c.debt) > manifest.KeysAhead*time.Hour {
+		c.t.Fatalf("phones refuse the token key at %v, with a debt until %v", time.Now(), c.debt)
+	}
+	c.debt = later(c.debt, time.Now()).Add(time.Hour)
 }
 
 // pass lets time go by, in steps of a minute.

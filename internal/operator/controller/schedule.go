@@ -2,15 +2,13 @@ package controller
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/verify/manifest/amend"
-	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -64,7 +62,13 @@ func (l *leader) firstManifest(ctx context.Context, root *trustroot.Root) (*mani
 			s.writeTo(m)
 		}
 		if complete {
-			l.policy().openEpochs(m, now)
+			// No shard has voted yet, so the first life of each may have the first epoch.
+			record := lives.Record{Required: true}
+			for _, shard := range l.policy().Shards {
+				record.Put(lives.Life{Shard: shard, Origin: lives.Unborn, First: m.Token.Epoch, Last: m.Token.Epoch - 1})
+			}
+			lives.Set(m, record)
+			l.policy().openEpochs(m, now, nil)
 			return m, nil
 		}
 		if sleep.For(ctx, 20*time.Millisecond) != nil {
@@ -88,7 +92,12 @@ func (d *draft) lengthenPromises() {
 		}
 	}
 	lengthen(d.manifest.Gateway.NotBefore, &d.manifest.Gateway.KeepUntil)
-	lengthen(d.manifest.Token.NotBefore, &d.manifest.Token.KeepUntil)
+	promised := &d.manifest.Token
+	if d.manifest.StandIn {
+		promised = &d.manifest.TokenAccepted[len(d.manifest.TokenAccepted)-1]
+	}
+	lengthen(promised.NotBefore, &promised.KeepUntil)
+	d.manifest.Token.KeepUntil = promised.KeepUntil
 }
 
 // renewPromise moves a gateway key's promise ahead, but never past the key's end.
@@ -103,16 +112,27 @@ func (s *succession) renewPromise(now time.Time) {
 	s.inUse.KeepUntil = until.Truncate(time.Second)
 }
 
-// followSchedule names coming keys, rotates those that are due, and opens and closes
-// ledger epochs. What cannot happen yet is tried again at the next step.
+// followSchedule names coming keys, replaces those that are due or that the ledger refuses, opens and closes
+// ledger epochs, and founds lives. What cannot happen yet is tried again at the next step.
 func (l *leader) followSchedule(_ context.Context, d *draft) {
+	l.listShards(d.manifest)
+	shards := l.judgeShards(d.manifest)
 	for _, kind := range keyKinds {
 		s := l.cfg.Controller.succession(d.manifest, kind)
+		if kind == api.TokenKey {
+			l.answerBreak(d, &s, shards)
+		}
 		l.advance(d, &s, false)
 		s.writeTo(d.manifest)
 	}
-	l.ledgerPolicy(d.manifest).openEpochs(d.manifest, l.witnessed())
+	l.followKeys(d.manifest, shards)
 	l.policy().dropRetiredReplacements(d.manifest)
+}
+
+// followKeys brings the epochs and the lives in line with m's keys, so that one manifest names a key, maps its epoch and gives that to the shards.
+func (l *leader) followKeys(m *manifest.Manifest, shards verdict) {
+	l.ledgerPolicy(m).openEpochs(m, l.witnessed(), shards.leftOut)
+	l.stepLives(m)
 }
 
 // rotate has a key replaced as soon as its promise allows. It fails with
@@ -126,14 +146,16 @@ func (l *leader) rotate(d *draft, order api.Rotation) (api.Rotated, error) {
 	} else if s.inUse.Epoch > order.From {
 		return api.Rotated{}, nil
 	}
+	l.listShards(d.manifest)
+	shards := l.judgeShards(d.manifest)
 	s.retiring = true
 	if !l.advance(d, &s, order.Stolen) {
 		return api.Rotated{}, problem.New(problem.Unavailable, "the next %s keys have yet to be stored on over half of the machines that use them, counting all regions", order.Kind)
 	}
 	s.writeTo(d.manifest)
-	l.ledgerPolicy(d.manifest).openEpochs(d.manifest, l.witnessed())
+	l.followKeys(d.manifest, shards)
 	if s.retiring {
-		return api.Rotated{WaitsUntil: s.end()}, nil
+		return api.Rotated{WaitsUntil: s.due(d.root)}, nil
 	}
 	return api.Rotated{}, nil
 }
@@ -144,10 +166,10 @@ func (l *leader) rotate(d *draft, order api.Rotation) (api.Rotated, error) {
 func (l *leader) advance(d *draft, s *succession, discard bool) bool {
 	supply, listed := l.keys.supplies[s.kind], s.listed()
 	lost := l.keys.lost(s.kind, listed)
-	s.retiring = s.retiring || lost[s.name()] || s.kind == api.TokenKey && l.ledger.isVoid(s.inUse.Epoch)
+	s.retiring = s.retiring || lost[s.name()]
 	s.renewPromise(d.now)
 
-	due, kept := !l.witnessed().Before(s.end()), s.coming
+	due, kept := !l.witnessed().Before(s.due(d.root)), s.coming
 	if discard {
 		kept = nil
 	}
@@ -175,66 +197,10 @@ func (l *leader) advance(d *draft, s *succession, discard bool) bool {
 		if !successor.Safe {
 			return false
 		}
-		// The old key is accepted until the rotation after this one.
-		from, until := promise(d.now, d.root)
-		next.previous, next.coming, next.retiring = []manifest.TokenKey{s.inUse}, next.coming[1:], false
-		next.inUse = manifest.TokenKey{Epoch: successor.Public.Epoch, Key: successor.Public.Key, NotBefore: from, KeepUntil: until}
+		next.coming = next.coming[1:]
+		next.replace(successor.Public, d.now, d.root)
 		next.renewPromise(d.now)
 	}
 	*s = next
 	return true
-}
-
-// openEpochs keeps the previous, current and next epoch of each kind open. It
-// never changes a shard map that is listed, and never lists one again that has
-// closed, whatever the clock does.
-func (p Policy) openEpochs(m *manifest.Manifest, now time.Time) {
-	// A replica with an old config must not bring back a key that may have been deleted since.
-	digestKey := p.DigestKey
-	for _, e := range m.Ledger {
-		digestKey = max(digestKey, e.DigestKey)
-	}
-	var open []homes.Epoch
-	before := homes.Epochs(m)
-	next := p.homes(m, newestHomes(before))
-	for _, kind := range []manifest.LedgerKind{manifest.Tokens, manifest.Quota} {
-		current := m.Token.Epoch
-		if kind == manifest.Quota {
-			current = uint32(now.Unix() / (24 * 60 * 60))
-		}
-		for _, e := range m.Ledger {
-			if e.Kind == kind {
-				current = max(current, e.Number-1)
-			}
-		}
-		previous := current - 1
-		if kind == manifest.Tokens && len(m.TokenAccepted) > 0 {
-			previous = m.TokenAccepted[0].Epoch // those between were skipped
-		}
-		for _, number := range []uint32{previous, current, current + 1} {
-			if e, listed := homes.Find(before, kind, number); listed {
-				open = append(open, withNewRegions(e, next))
-			} else if number >= current {
-				open = append(open, homes.Epoch{LedgerEpoch: manifest.LedgerEpoch{Kind: kind, Number: number, DigestKey: digestKey}, Homes: next})
-			}
-		}
-	}
-	checks, members := p.digestChecks(m, open), p.shardMembers(m, open)
-	homes.SetEpochs(m, open)
-	amend.SetDigestChecks(m, checks)
-	amend.SetShardMembers(m, members)
-}
-
-// digestChecks gives the check value of each key that an open epoch names, and of any later key that a leader was set
-// to use, so that provisioning learns of that one before an epoch hangs on it. A value stands once m has an epoch under it.
-func (p Policy) digestChecks(m *manifest.Manifest, open []homes.Epoch) manifest.DigestChecks {
-	checks := m.DigestChecks()
-	bound := slices.ContainsFunc(m.Ledger, func(e manifest.LedgerEpoch) bool { return e.DigestKey == p.DigestKey && e.KeyCheck != 0 })
-	if !bound && p.DigestCheck != 0 {
-		checks[p.DigestKey] = p.DigestCheck
-	}
-	maps.DeleteFunc(checks, func(id uint16, _ manifest.KeyCheck) bool {
-		return !slices.ContainsFunc(open, func(e homes.Epoch) bool { return e.DigestKey <= id })
-	})
-	return checks
 }

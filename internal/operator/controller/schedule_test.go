@@ -13,7 +13,7 @@ import (
 )
 
 // Whatever the clock and the policy do, a listed epoch never changes, a closed
-// one never returns, and the current and next token epochs are open.
+// one never returns, and the token epoch in use is open, and no later one.
 func TestEpochsAreImmutable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		type name struct {
@@ -24,7 +24,7 @@ func TestEpochsAreImmutable(t *testing.T) {
 		seen, lowest := map[name]manifest.LedgerEpoch{}, map[manifest.LedgerKind]uint32{}
 		for range 30 {
 			now = now.Add(time.Duration(rapid.IntRange(-72, 72).Draw(t, "hours")) * time.Hour)
-			Policy{Shards: make([]uint16, rapid.IntRange(1, 4).Draw(t, "shards"))}.openEpochs(m, now)
+			Policy{Shards: make([]uint16, rapid.IntRange(1, 4).Draw(t, "shards"))}.openEpochs(m, now, nil)
 			for i, e := range m.Ledger {
 				if old, ok := seen[name{e.Kind, e.Number}]; ok && !amend.SameEpoch(old, e) || e.Number < lowest[e.Kind] {
 					t.Fatalf("epoch %+v changed or reopened", e)
@@ -33,10 +33,9 @@ func TestEpochsAreImmutable(t *testing.T) {
 					lowest[e.Kind] = e.Number
 				}
 			}
-			for _, number := range []uint32{m.Token.Epoch, m.Token.Epoch + 1} {
-				if _, open := m.LedgerEpoch(manifest.Tokens, number); !open {
-					t.Fatalf("token epoch %d is not open", number)
-				}
+			_, inUse := m.LedgerEpoch(manifest.Tokens, m.Token.Epoch)
+			if _, next := m.LedgerEpoch(manifest.Tokens, m.Token.Epoch+1); !inUse || next {
+				t.Fatalf("under token epoch %d, these are open: %v", m.Token.Epoch, m.Ledger)
 			}
 			m.Token.Epoch += rapid.Uint32Range(0, 1).Draw(t, "rotations")
 		}
@@ -54,7 +53,7 @@ func TestTheNextDigestKeyIsLoggedBeforeAnEpochHangsOnIt(t *testing.T) {
 		{Policy{DigestCheck: 70}, 71}, // the other replica may lead again
 		{Policy{DigestKey: 1, DigestCheck: 99}, 99},
 	} {
-		step.leader.openEpochs(m, now)
+		step.leader.openEpochs(m, now, nil)
 		if checks := m.DigestChecks(); checks[0] != 70 || checks[1] != step.want {
 			t.Fatalf("under %+v the manifest has %v", step.leader, checks)
 		}
@@ -76,7 +75,7 @@ func TestEpochsStayBoundToOneDigestKeyWhicheverConfigLeads(t *testing.T) {
 		{Policy{}, 1, 71},
 	} {
 		day.leader.Shards = []uint16{0}
-		day.leader.openEpochs(m, now)
+		day.leader.openEpochs(m, now, nil)
 		data, err := logentry.Marshal(m)
 		if err != nil {
 			t.Fatal(err)
@@ -84,9 +83,9 @@ func TestEpochsStayBoundToOneDigestKeyWhicheverConfigLeads(t *testing.T) {
 		if m, err = manifest.Parse(data); err != nil {
 			t.Fatal(err)
 		}
-		next, _ := m.LedgerEpoch(manifest.Tokens, m.Token.Epoch+1)
+		next, _ := m.LedgerEpoch(manifest.Tokens, m.Token.Epoch)
 		if next.DigestKey != day.wantKey || next.KeyCheck != day.wantCheck {
-			t.Fatalf("under %+v the next epoch is %+v", day.leader, next)
+			t.Fatalf("under %+v the new epoch is %+v", day.leader, next)
 		}
 		m.Token.Epoch++
 		now = now.Add(24 * time.Hour)

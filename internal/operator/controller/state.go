@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -54,6 +55,9 @@ func loadState(term log.Term, policy Policy, root *trustroot.Root) (*state, erro
 		return nil, err
 	}
 	if s.manifest, err = manifest.Parse(last); err != nil {
+		return nil, err
+	}
+	if _, err := lives.Read(s.manifest); err != nil {
 		return nil, err
 	}
 	for _, index := range s.manifest.Roots {

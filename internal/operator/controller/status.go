@@ -21,6 +21,7 @@ func (l *leader) status(*http.Request, struct{}) (api.Status, error) {
 		status.Pools = nil
 	}
 	status.Regions = l.describeRegions(l.state.Load().manifest)
+	status.Ledger = l.describeLedger()
 	return status, nil
 }
 

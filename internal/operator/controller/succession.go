@@ -8,6 +8,8 @@ import (
 	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 var keyKinds = []api.KeyKind{api.GatewayKey, api.TokenKey}
@@ -21,13 +23,17 @@ type succession struct {
 	life  time.Duration
 	depth int
 
-	previous []manifest.TokenKey // none or one
+	// previous has one key at most, and then the promised one, if inUse stands in for that.
+	previous []manifest.TokenKey
 	inUse    manifest.TokenKey
 	coming   []keys.Name
 	// public holds the encodings of coming keys. A manifest has none for token keys.
 	public map[keys.Name][]byte
 	// retiring says that inUse is to go as soon as its promise has run out.
 	retiring bool
+	// standIn is the manifest's StandIn, and debt its memo.KeyDebt. Gateway keys have neither.
+	standIn bool
+	debt    time.Time
 }
 
 func nameOf(k manifest.TokenKey) keys.Name { return keys.Public{Epoch: k.Epoch, Key: k.Key}.Name() }
@@ -50,6 +56,31 @@ func (s *succession) end() time.Time {
 	return s.inUse.KeepUntil
 }
 
+// due returns the end, or else the later time from which phones will follow another change of key.
+func (s *succession) due(root *trustroot.Root) time.Time { return later(s.end(), s.mayChange(root)) }
+
+// mayChange returns from when phones will follow another change of key.
+func (s *succession) mayChange(root *trustroot.Root) time.Time {
+	return s.debt.Add(-manifest.KeysAhead * root.KeyLifetime())
+}
+
+// replace puts a key in use, with a promise of its own. The old key is accepted until the rotation after this one.
+func (s *succession) replace(key keys.Public, now time.Time, root *trustroot.Root) {
+	from, until := promise(now, root)
+	if s.charge(now, root); !s.debt.After(until) {
+		s.debt = time.Time{}
+	}
+	s.previous, s.retiring, s.standIn = []manifest.TokenKey{s.inUse}, false, false
+	s.inUse = manifest.TokenKey{Epoch: key.Epoch, Key: key.Key, NotBefore: from, KeepUntil: until}
+}
+
+// charge adds a least lifetime to the debt, as phones do for each change of the key that they pay with.
+func (s *succession) charge(now time.Time, root *trustroot.Root) {
+	_, s.debt = promise(later(later(s.debt, s.inUse.KeepUntil), now), root)
+}
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
 func (s *succession) add(fresh []keys.Public) {
 	for _, key := range fresh {
 		s.coming = append(s.coming, key.Name())
@@ -62,7 +93,7 @@ func (p Policy) succession(m *manifest.Manifest, kind api.KeyKind) succession {
 	s, plan := succession{kind: kind, public: map[keys.Name][]byte{}}, m.KeyPlan()
 	if kind == api.TokenKey {
 		s.life, s.depth, s.retiring = p.TokenKeyLife.Or(defaultKeyLife), manifest.MaxComingKeys, plan.RetireToken
-		s.previous, s.inUse = m.TokenAccepted, m.Token
+		s.previous, s.inUse, s.standIn, s.debt = m.TokenAccepted, m.Token, m.StandIn, memo.KeyDebt(m)
 		for _, k := range plan.Coming {
 			s.coming = append(s.coming, keys.Name(k))
 		}
@@ -84,7 +115,8 @@ func (p Policy) succession(m *manifest.Manifest, kind api.KeyKind) succession {
 func (s *succession) writeTo(m *manifest.Manifest) {
 	plan := m.KeyPlan()
 	if s.kind == api.TokenKey {
-		m.TokenAccepted, m.Token = s.previous, s.inUse
+		m.TokenAccepted, m.Token, m.StandIn = s.previous, s.inUse, s.standIn
+		memo.SetKeyDebt(m, s.debt)
 		plan.RetireToken, plan.TokenKeyLife, plan.Coming = s.retiring, s.life, nil
 		for _, name := range s.coming {
 			plan.Coming = append(plan.Coming, manifest.ComingKey(name))

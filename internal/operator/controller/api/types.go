@@ -321,6 +321,8 @@ type Status struct {
 	Pools []PoolStatus `json:"pools,omitempty"`
 	// Regions is nil unless the log's config names any.
 	Regions []RegionStatus `json:"regions,omitempty"`
+	// Ledger is nil if the leader is of an earlier release.
+	Ledger *LedgerStatus `json:"ledger,omitempty"`
 	// Current is the release that a new seat gets. It and Rollout are the first pool's.
 	Current      attest.Measurement `json:"current,omitzero"`
 	Releases     []Release          `json:"releases"`

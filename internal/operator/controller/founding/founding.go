@@ -61,22 +61,26 @@ func (s *Shard) Step(now time.Time, life lives.Life, inUse uint32) lives.Life {
 		if c.applicants.size() == s.places || s.stuckFor(now, Patience) {
 			return s.found(life, lives.New, c.applicants)
 		}
-	default:
-		wait := Patience
-		if maySeal := s.places - c.applicants.size(); sealed.size()+maySeal >= s.quorum() {
-			wait += SealWait
-		}
-		if s.stuckFor(now, wait) {
-			return s.found(life, lives.Broken, c.applicants)
-		}
+	case s.stuckFor(now, Grace), s.stuckFor(now, Patience) && sealed.size()+s.maySeal(now, c) < s.quorum():
+		return s.found(life, lives.Broken, c.applicants)
 	}
 	return life
 }
 
-// Count returns how many replicas are heard to vote in a life, and how many to apply.
-func (s *Shard) Count(now time.Time, life lives.Life) (voters, applicants int) {
+// maySeal counts the places that have not applied, and have not been silent for long.
+func (s *Shard) maySeal(now time.Time, c census) (n int) {
+	for place, r := range s.reports[:s.places] {
+		if !c.applicants.has(place) && min(now.Sub(r.at), now.Sub(s.listening)) < Grace {
+			n++
+		}
+	}
+	return n
+}
+
+// Count returns how many replicas are heard to vote in a life, how many to apply, and how many the shard has, or 0 if none has said.
+func (s *Shard) Count(now time.Time, life lives.Life) (voters, applicants, places int) {
 	c := s.census(now, life)
-	return c.voters.size(), c.applicants.size()
+	return c.voters.size(), c.applicants.size(), s.places
 }
 
 // Votes reports whether a quorum is heard to vote in a life.

@@ -81,7 +81,18 @@ func TestWhenALifeIsFoundedAndByWhom(t *testing.T) {
 			p.send(0, Applying, p.seal())
 			p.send(1, Applying, nil)
 			p.sending[2] = nil
-		}, Patience + SealWait, lives.Broken, 0b011, 0},
+		}, Grace - ReportEvery, lives.Broken, 0b011, 0},
+		"the third has long been dead": {3, func(p *play) {
+			p.sending[2] = nil
+			p.run(time.Minute)
+			p.send(0, Applying, p.seal())
+			p.send(1, Applying, nil)
+		}, Patience, lives.Broken, 0b011, 0},
+		"the third never finishes its start": {3, func(p *play) {
+			p.send(0, Applying, p.seal())
+			p.send(1, Applying, nil)
+			p.send(2, Joining, nil)
+		}, Grace, lives.Broken, 0b011, 0},
 		"seals that disagree": {3, func(p *play) {
 			later := p.seal()
 			later.Vector[0].Number++
@@ -158,7 +169,7 @@ func TestALeaderThatWasPausedOrIsNewListensFirst(t *testing.T) {
 		p.send(0, Applying, p.seal())
 		p.send(1, Applying, nil)
 		p.sending[2] = nil
-		if after := p.run(time.Minute); after != Lapse+Patience+SealWait {
+		if after := p.run(time.Minute); after != Grace {
 			t.Errorf("a break after %v", after)
 		}
 	}

@@ -14,9 +14,12 @@ const (
 	Lapse = 3 * time.Second
 	// Patience is how long a shard must lack a quorum of voters before they are asked to seal.
 	Patience = 2 * time.Second
-	// SealWait is how long a break is then put off, if the replicas that have not applied may yet bring a quorum of seals.
-	SealWait = 5 * time.Second
+	// Grace is how long a break waits for a replica that could complete a quorum of seals. It outlasts a pause of 10 s.
+	Grace = 10*time.Second + ReportEvery
 )
+
+// Header is in the replies by which a gateway, an issuer or a replica of the log shows the controller that it knows lives.
+const Header = "Blindlot-Lives"
 
 // A State is what a replica is doing.
 type State string

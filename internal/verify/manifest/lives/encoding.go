@@ -27,11 +27,14 @@ func Read(m *manifest.Manifest) (r Record, _ error) {
 		return r, nil
 	}
 	var required uint8
+	var listed cryptobyte.String
 	// Bytes after the lists are room to grow.
-	ok := s.ReadUint8(&required) && required <= 1 && s.ReadUint32(&r.Floor) && codec.ReadList(&s, &r.Lives, readLife) &&
+	ok := s.ReadUint8(&required) && required <= 1 && s.ReadUint32(&r.Floor) && s.ReadUint16LengthPrefixed(&listed) &&
 		codec.ReadList(&s, &r.Breaks, func(s *cryptobyte.String, b *Breaks) bool { return s.ReadUint32(&b.Day) && s.ReadUint8(&b.Count) })
-	for i := 1; ok && i < len(r.Lives); i++ {
-		ok = r.Lives[i-1].Shard < r.Lives[i].Shard
+	for ok && !listed.Empty() {
+		var life Life
+		ok = readLife(&listed, &life) && (r.Lives == nil || r.Lives[len(r.Lives)-1].Shard < life.Shard)
+		r.Lives = append(r.Lives, life)
 	}
 	if r.Required = required == 1; !ok {
 		return Record{}, errors.New("the manifest's record of the ledger's lives is malformed")
@@ -39,7 +42,7 @@ func Read(m *manifest.Manifest) (r Record, _ error) {
 	return r, nil
 }
 
-// Set replaces the record of m. It may list at most 255 shards.
+// Set replaces the record of m.
 func Set(m *manifest.Manifest, r Record) {
 	if !r.Required && r.Floor == 0 && len(r.Lives)+len(r.Breaks) == 0 {
 		m.SetExtension(extension, nil)
@@ -52,7 +55,11 @@ func Set(m *manifest.Manifest, r Record) {
 	}
 	b.AddUint8(required)
 	b.AddUint32(r.Floor)
-	codec.AddList(&b, r.Lives, addLife)
+	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) {
+		for _, life := range r.Lives {
+			addLife(b, life)
+		}
+	})
 	codec.AddList(&b, r.Breaks, func(b *cryptobyte.Builder, e Breaks) {
 		b.AddUint32(e.Day)
 		b.AddUint8(e.Count)
@@ -66,7 +73,6 @@ func addLife(b *cryptobyte.Builder, l Life) {
 	b.AddUint8(uint8(l.Origin))
 	b.AddUint32(l.First)
 	b.AddUint32(l.Last)
-	b.AddUint32(l.ClaimsFrom)
 	founders := l.Founders[:]
 	for len(founders) > 0 && founders[len(founders)-1] == (Run{}) {
 		founders = founders[:len(founders)-1]
@@ -80,7 +86,7 @@ func addLife(b *cryptobyte.Builder, l Life) {
 func readLife(s *cryptobyte.String, l *Life) bool {
 	var founders []Run
 	return s.ReadUint16(&l.Shard) && s.ReadUint32(&l.Number) && s.ReadUint8((*uint8)(&l.Origin)) && l.Origin < origins &&
-		s.ReadUint32(&l.First) && s.ReadUint32(&l.Last) && s.ReadUint32(&l.ClaimsFrom) &&
+		s.ReadUint32(&l.First) && s.ReadUint32(&l.Last) &&
 		codec.ReadList(s, &founders, func(s *cryptobyte.String, r *Run) bool { return s.ReadUint16(&r.Generation) && s.ReadUint64(&r.ID) }) &&
 		copy(l.Founders[:], founders) == len(founders)
 }

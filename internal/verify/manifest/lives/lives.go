@@ -64,8 +64,6 @@ type Life struct {
 	Origin Origin
 	// First and Last bound the token epochs that the life's runs may vote in. First is Last+1 while it has none.
 	First, Last uint32
-	// ClaimsFrom is the first quota epoch that no replica in life 0 can have opened.
-	ClaimsFrom uint32
 	// Founders are the only runs that may vote without copying their peers. They are unlisted once the shard votes.
 	Founders Vector
 }
@@ -117,11 +115,6 @@ func (r Record) Of(m *manifest.Manifest, shard uint16) Life {
 	if life.TrustsDisks() {
 		// Replicas of the earlier release take every epoch, whatever the record says.
 		life.Last = m.Token.Epoch
-		for _, e := range m.Ledger {
-			if e.Kind == manifest.Quota {
-				life.ClaimsFrom = max(life.ClaimsFrom, e.Number+1)
-			}
-		}
 	}
 	return life
 }

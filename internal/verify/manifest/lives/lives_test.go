@@ -10,10 +10,10 @@ import (
 
 // The hex is never made again: a log's entries must be readable for ever.
 func TestTheFirstFormatIsReadAndWritten(t *testing.T) {
-	const stored = "01" + "00000002" + "01" + "0003" + "00000004" + "05" + "00000008" + "00000007" + "00005160" +
+	const stored = "01" + "00000002" + "0024" + "0003" + "00000004" + "05" + "00000008" + "00000007" +
 		"02" + "0000" + "0000000000000000" + "0001" + "00000000000000ff" + "01" + "0000515f" + "02"
 	want := Record{Required: true, Floor: 2, Breaks: []Breaks{{20831, 2}}, Lives: []Life{
-		{Shard: 3, Number: 4, Origin: Broken, First: 8, Last: 7, ClaimsFrom: 20832, Founders: Vector{1: {Generation: 1, ID: 255}}},
+		{Shard: 3, Number: 4, Origin: Broken, First: 8, Last: 7, Founders: Vector{1: {Generation: 1, ID: 255}}},
 	}}
 	var m manifest.Manifest
 	if Set(&m, want); hex.EncodeToString(m.Extension(extension)) != stored || !reflect.DeepEqual(In(&m), want) {
@@ -28,8 +28,8 @@ func TestTheFirstFormatIsReadAndWritten(t *testing.T) {
 }
 
 func TestAShardThatIsNotListed(t *testing.T) {
-	m := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 7}, Ledger: []manifest.LedgerEpoch{{Kind: manifest.Quota, Number: 100}}}
-	if life := Of(m, 1); !life.TrustsDisks() || !life.Has(6) || !life.Has(7) || life.Has(8) || life.ClaimsFrom != 101 {
+	m := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 7}}
+	if life := Of(m, 1); !life.TrustsDisks() || !life.Has(6) || !life.Has(7) || life.Has(8) {
 		t.Errorf("in an upgrade: %+v", life)
 	}
 	r := Record{Required: true}

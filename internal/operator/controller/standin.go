@@ -1,0 +1,73 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/keys"
+	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
+)
+
+// answerBreak puts the next token key in use if a shard will take no more tokens of the present one. While the
+// present key is promised, the next stands in for it. The key was named long ago, so no majority of issuers is needed.
+func (l *leader) answerBreak(d *draft, s *succession, shards verdict) {
+	promiseOver := !l.witnessed().Before(s.inUse.KeepUntil)
+	successor, skipped, waits := keys.Public{}, 0, ""
+	if shards.needsKey {
+		successor, skipped, waits = l.successor(d, s)
+	}
+	l.shards.keyWaits.Store(&waits)
+	switch {
+	case successor.Key != nil:
+		if s.coming = s.coming[skipped+1:]; promiseOver {
+			s.replace(successor, d.now, d.root)
+		} else {
+			s.nameStandIn(successor, d)
+		}
+		countBreak(d.manifest, dayOf(l.witnessed()))
+		l.env.Log.Warn("a ledger shard has broken or stays stopped, so the next token key comes into use", "epoch", s.inUse.Epoch, "stand_in", s.standIn)
+	case s.standIn && promiseOver && !s.retiring:
+		// Phones that know no stand-ins get the key now. The others pay with it already, so the debt stays.
+		s.previous, s.standIn = s.previous[len(s.previous)-1:], false
+		s.inUse.NotBefore, s.inUse.KeepUntil = promise(d.now, d.root)
+	default:
+		return
+	}
+	if !s.standIn && slices.Contains(shards.mostlyLost, s.previous[0].Epoch) {
+		s.previous = nil // so that phones do not try one worthless token after another
+	}
+}
+
+// successor returns the first coming key that is not lost and how many come before it, or else why none can be used yet.
+func (l *leader) successor(d *draft, s *succession) (_ keys.Public, skipped int, waits string) {
+	if from := s.mayChange(d.root); l.witnessed().Before(from) {
+		return keys.Public{}, 0, fmt.Sprintf("phones follow no further change of key before %s", from.UTC().Format(time.RFC3339))
+	}
+	lost := l.keys.lost(s.kind, s.listed())
+	if next := slices.IndexFunc(s.coming, func(name keys.Name) bool { return !lost[name] }); next >= 0 {
+		if key := l.keys.supplies[s.kind].Census(s.coming[next]).Public; key.Key != nil {
+			return key, next, ""
+		}
+	}
+	return keys.Public{}, 0, "no issuer in reach stores the next key"
+}
+
+// nameStandIn puts a key in use, and leaves the promised one in the manifest's main field until its promise ends.
+func (s *succession) nameStandIn(key keys.Public, d *draft) {
+	if !s.standIn {
+		s.previous = append(slices.Clip(s.previous), s.inUse)
+	}
+	s.charge(d.now, d.root)
+	s.standIn, s.retiring = true, false
+	s.inUse = manifest.TokenKey{Epoch: key.Epoch, Key: key.Key, NotBefore: d.now.Truncate(time.Second), KeepUntil: s.inUse.KeepUntil}
+}
+
+// countBreak tells issuers that phones have lost their tokens once more on a day.
+func countBreak(m *manifest.Manifest, day uint32) {
+	record := lives.In(m)
+	count := uint8(min(record.BreaksOn(day)+1, 255))
+	record.Breaks = append(slices.DeleteFunc(record.Breaks, func(b lives.Breaks) bool { return b.Day == day }), lives.Breaks{Day: day, Count: count})
+	lives.Set(m, record)
+}
