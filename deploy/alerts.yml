@@ -178,7 +178,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Two witnesses are failing. One more stops the log."}
       - alert: WitnessHalted
-        expr: "blindlot_witness_halted == 1"
+        expr: "blindlot_witness_halted == 1 or blindlot_witness_branches_left > 0"
         labels: {severity: page}
         annotations: {summary: "A witness met conflicting checkpoints."}
       - alert: LogDamaged

@@ -30,6 +30,8 @@ type Config struct {
 	// PeerRoots is a PEM file of the authorities for the peers' TLS. Without it
 	// the system's are used.
 	PeerRoots config.Path `json:"peer_roots,omitempty"`
+
+	Quorum
 }
 
 // A Peer is another witness.
@@ -53,6 +55,9 @@ func (c Config) Validate() error {
 		return errors.New(`key "origin" is missing`)
 	case len(c.LogKeys) == 0:
 		return errors.New(`key "log_keys" is missing`)
+	}
+	if err := c.Quorum.validate(); err != nil {
+		return err
 	}
 	seen := map[[32]byte]bool{{}: true}
 	for i, p := range c.Peers {

@@ -127,6 +127,9 @@ func (w *witness) addCheckpoint(ctx context.Context, body []byte) (status int, r
 		return http.StatusServiceUnavailable, "the request was given up\n"
 	}
 	defer w.cosigning.unlock()
+	if w.followQuorum(r, next) {
+		r.oldSize, r.proof = next.Size, nil
+	}
 	if status, reply := w.advance(r, next); status != http.StatusOK {
 		return status, reply
 	}

@@ -145,7 +145,7 @@ func TestKnownIssueAThiefOfTheLogsKeyStrandsTheWitnesses(t *testing.T) {
 // Beside one witness on other software, each of ours has five peers. It needs four of them to start, and three from then on.
 func TestAWitnessThatIsReadyNeedsNoMorePeersThanADepositDoes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 0, func(w *witness) { w.meet(w.cfg.Peers[:hostile], w.circle.Load().client) })
+		w := newWorld(t, 0, func(w *witness) { w.meet(Config{Peers: w.cfg.Peers[:hostile]}, w.circle.Load().client) })
 		w.crash(4)
 		w.crash(5)
 		w.want(4, w.trunk, 0, 1, 2, 3)

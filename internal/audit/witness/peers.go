@@ -29,6 +29,7 @@ const (
 type circle struct {
 	peers  []Peer
 	client *http.Client
+	quorum Quorum
 	// depositors also has former peers, of whom nothing is asked.
 	depositors []depositor
 }
@@ -39,14 +40,14 @@ func hasKey(peers []Peer, key checkpoint.WitnessKey) bool {
 	return slices.ContainsFunc(peers, func(p Peer) bool { return p.Key == key })
 }
 
-// meet takes a set of peers, which may include this witness. Nothing may be catching up or cosigning.
-func (w *witness) meet(peers []Peer, client *http.Client) {
-	peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Key.Public() == w.signer.Key().Public() })
+// meet takes a config's peers, which may include this witness. Nothing may be catching up or cosigning.
+func (w *witness) meet(cfg Config, client *http.Client) {
+	peers := slices.DeleteFunc(slices.Clone(cfg.Peers), func(p Peer) bool { return p.Key.Public() == w.signer.Key().Public() })
 	var earlier []depositor
 	if last := w.circle.Load(); last != nil {
 		earlier = last.depositors
 	}
-	w.circle.Store(&circle{peers, client, depositorsWith(peers, earlier, w.env.Now())})
+	w.circle.Store(&circle{peers, client, cfg.Quorum, depositorsWith(peers, earlier, w.env.Now())})
 	// The new ones have yet to be given this run's deposit. That carries its incarnation, so the claim stands:
 	// another would need more peers than a running witness does.
 	w.quorums, w.deposited = quorumsOf(len(peers)), checkpoint.Tree{}
@@ -61,7 +62,9 @@ func (w *witness) followPeers(ctx context.Context) {
 		return func() { cancel(); running.Wait() }
 	}
 	stop := start()
-	named := func(c Config) serve.Outsiders { return serve.Outsiders{Peers: c.Peers, Roots: c.PeerRoots} }
+	named := func(c Config) serve.Outsiders {
+		return serve.Outsiders{Peers: []any{c.Peers, c.Quorum}, Roots: c.PeerRoots}
+	}
 	serve.FollowOutsiders(ctx, w.env, w.cfg, named, func(next Config) error {
 		client, err := peerClient(next)
 		if err != nil {
@@ -73,7 +76,7 @@ func (w *witness) followPeers(ctx context.Context) {
 		defer w.cosigning.unlock()
 		stop()
 		w.circle.Load().client.CloseIdleConnections()
-		w.meet(next.Peers, client)
+		w.meet(next, client)
 		w.storeDepositors()
 		stop = start()
 		return nil

@@ -14,7 +14,7 @@ import (
 func (w *world) tell(peers []Peer, members ...int) {
 	for _, i := range members {
 		running, _ := w.find(i)
-		running.meet(peers, running.circle.Load().client)
+		running.meet(Config{Peers: peers}, running.circle.Load().client)
 	}
 }
 
@@ -71,21 +71,4 @@ func TestPeersOnADeadBranchStrandNoWitnessThatRestarts(t *testing.T) {
 			w.want(1, grow(log.Fork(4), 1), 0)
 		})
 	}
-}
-
-// As above, but the log has not yet outgrown the dead branch.
-func TestKnownIssueADeadBranchThatIsNoShorterStrandsAWitnessThatRestarts(t *testing.T) {
-	for _, dead := range []int{1, 2} { // at the log's size it halts, and beyond that it waits for a proof
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, 0, sound)
-			w.want(2, grow(w.trunk.Fork(2), dead), 1, 2)
-			log := grow(w.trunk.Fork(2), 1)
-			w.want(4, log, 0, 3, 4, 5)
-			w.setRoute(only(map[int][]int{0: {1, 2, 3, 4}}))
-			w.restart(0, sameDisk)
-			time.Sleep(time.Second)
-			w.want(0, grow(log.Fork(3), 2), 0)
-		})
-	}
-	t.Skip("expected to fail: a witness cannot tell which of two signed branches is the dead one")
 }

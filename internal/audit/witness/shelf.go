@@ -218,6 +218,16 @@ func (s *shelf) note(index uint64, under checkpoint.Tree) {
 	}
 }
 
+// doubt has the log send its newest bundles again, since those on the shelf may be of another branch.
+func (s *shelf) doubt(size uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	count := parcel.Count(size)
+	for back := range min(count, parcel.Wanted) {
+		s.under[count-1-back] = checkpoint.Tree{}
+	}
+}
+
 // prune removes the bundles that newest has pushed out, and what crashes left. The caller has the turn to store.
 func (s *shelf) prune(newest uint64) error {
 	files, err := os.ReadDir(s.dir)

@@ -7,7 +7,9 @@
 // every start it first hears from most of the other witnesses, stores what they say, and
 // cosigns nothing that the log has not proven to extend it all.
 //
-// A witness therefore never cosigns two checkpoints that conflict, even with a hostile log
+// It leaves its branch only for one that a quorum has cosigned already, and keeps both as evidence.
+//
+// A witness therefore never helps two conflicting checkpoints to a quorum, even with a hostile log
 // and one hostile peer, provided that only one witness at a time has a damaged disk and
 // has yet to catch up. A second machine with its key counts as that damaged disk.
 package witness
@@ -21,7 +23,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,7 +31,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
@@ -78,7 +78,7 @@ type witness struct {
 	cosigned []byte
 	// stuck is why the last good checkpoint could not be cosigned, or nil.
 	stuck error
-	// halted is set for good when two heads conflict.
+	// halted is set when two heads conflict, until a quorum decides between them.
 	halted bool
 }
 
@@ -156,7 +156,7 @@ func newWitness(cfg Config, env serve.Env, seed [32]byte, d disk, client *http.C
 			Name: "blindlot_witness_requests_total", Help: "Requests to cosign, by HTTP status.",
 		}, []string{"status"}),
 	}
-	w.meet(cfg.Peers, client)
+	w.meet(cfg, client)
 	return w
 }
 
@@ -180,6 +180,7 @@ func (w *witness) load() {
 func (w *witness) observe() {
 	w.env.Metrics.MustRegister(w.requests)
 	w.env.Gauge("blindlot_witness_halted", "1 if the witness met conflicting checkpoints and has stopped.", w.gauge(func() bool { return w.halted }))
+	w.env.Gauge("blindlot_witness_branches_left", "Files of evidence about branches that the witness left for a quorum's.", w.branchesLeft)
 	w.env.Gauge("blindlot_witness_caught_up", "1 once the witness has heard from most of its peers.", w.gauge(func() bool { return w.caughtUp }))
 	w.env.Needs("entries", w.shelf.readiness)
 	w.env.Ready("witness", func() error {
@@ -230,9 +231,7 @@ func (w *witness) addHead(h head) {
 		w.changes++
 	case w.state.Heads[i].Root != h.Root && h.Size > 0:
 		w.halted = true
-		err := configfile.Save(conflictPath(w.cfg), map[string]string{"accepted": string(w.state.Heads[i].note), "offered": string(h.note)})
+		err := saveEvidence(conflictPath(w.cfg), w.state.Heads[i].note, h.note)
 		w.env.Log.Error("halted: the log signed two checkpoints of one size", "size", h.Size, "evidence", conflictPath(w.cfg), "error", err)
 	}
 }
-
-func conflictPath(cfg Config) string { return filepath.Join(string(cfg.DataDir), "conflict.json") }

@@ -83,8 +83,12 @@ func newWorld(t *testing.T, seed uint64, weaken func(*witness)) *world {
 		w.members[i] = m
 		peers = append(peers, Peer{"https://" + m.cfg.Name, notesign.NewWitnessSigner(m.cfg.Name, m.secret).Key()})
 	}
+	quorum := Quorum{Size: 5}
+	for _, p := range peers {
+		quorum.Witnesses = append(quorum.Witnesses, p.Key)
+	}
 	for i, m := range w.members {
-		m.cfg.Peers = peers
+		m.cfg.Peers, m.cfg.Quorum = peers, quorum
 		w.start(i)
 	}
 	t.Cleanup(func() {

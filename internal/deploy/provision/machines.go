@@ -84,7 +84,7 @@ func (c *certifier) config(m topology.Machine) any {
 	case mtls.Relay:
 		return c.relay(m, base, follow)
 	case mtls.Gateway:
-		c.writeJSON(machineFile(m.Name, serve.AdditionsFile), struct {
+		c.writeJSON(machineFile(m.Name, serve.EarlierAdditionsFile), struct {
 			Peers []serve.Endpoint `json:"peers,omitempty"`
 		}{others(c.topology.In(m.Region), mtls.Gateway)})
 		return gateway.Config{Config: base, KeySeed: c.giveOldSeed(m, GatewaySeedFile), Mirror: follow, Ledger: c.ledgerClient(m)}
@@ -133,11 +133,15 @@ func (c *certifier) witness(m topology.Machine, base serve.Config) witness.Confi
 		Origin: c.origin(), LogKeys: c.publicKeys(Operator).logKeys(),
 		PeerRoots: c.give(m, "witness-ca.pem", c.publicRoots(witnesses)),
 	}
+	quorum := witness.Quorum{Size: c.topology.Quorum()}
 	for _, w := range witnesses {
+		key := c.publicKeys(partyOf(w)).Witness
+		quorum.Witnesses = append(quorum.Witnesses, key)
 		if !w.OtherSoftware {
-			cfg.Peers = append(cfg.Peers, witness.Peer{URL: w.URL(), Key: c.publicKeys(partyOf(w)).Witness})
+			cfg.Peers = append(cfg.Peers, witness.Peer{URL: w.URL(), Key: key})
 		}
 	}
+	c.writeJSON(machineFile(m.Name, serve.AdditionsFile), quorum)
 	return cfg
 }
 

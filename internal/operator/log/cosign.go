@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -25,11 +26,15 @@ const (
 	clockAgreement = 2*time.Minute + witnessTimeout
 )
 
+type prover interface {
+	// proveFrom returns the proof that the tree extends its first old entries.
+	proveFrom(ctx context.Context, old int64) (tlog.TreeProof, error)
+}
+
 // A provable tree gives what witnesses need to cosign it.
 type provable interface {
 	Size() int64
-	// proveFrom returns the proof that the tree extends its first old entries.
-	proveFrom(ctx context.Context, old int64) (tlog.TreeProof, error)
+	prover
 	// bundle returns the entries of one bundle, and the inclusion proof of the first.
 	bundle(ctx context.Context, index uint64) ([][]byte, tlog.RecordProof, error)
 }
@@ -66,6 +71,8 @@ type request struct {
 	serial uint64
 	// withdrawn, unless it is nil, says that nothing more of the request may be sent.
 	withdrawn func() bool
+	// settled, unless it is nil, holds the newest checkpoint that this leader has had a quorum cosign, if any.
+	settled *atomic.Pointer[settlement]
 }
 
 // A cosignature is a witness's checked answer.
@@ -101,6 +108,7 @@ func (l *leadership) cosign(ctx context.Context) {
 	var again, stragglers <-chan time.Time
 	var asked int
 	var serial uint64
+	var settled atomic.Pointer[settlement]
 	ask := func() {
 		if r.included > 0 {
 			r = round{request: r.request}
@@ -121,6 +129,7 @@ func (l *leadership) cosign(ctx context.Context) {
 		// cosigns anew.
 		_ = l.commit(ctx, l.term, checkpointCommand(r.note()))
 		r.included, stragglers = len(r.sigs), nil
+		r.settled.Store(&settlement{r.tree.(stored), r.note()})
 	}
 	// The calls of fresh count only replies to requests from the serial freshFrom on. Later calls wait for the next batch.
 	var fresh freshBatch
@@ -133,6 +142,7 @@ func (l *leadership) cosign(ctx context.Context) {
 		}
 		if v.tree.Size() != r.tree.Size() {
 			r = round{request: l.notary.sign(l.store, v.tree, v.cosigned)}
+			r.settled = &settled
 			ask()
 		}
 		calls := l.freshCalls

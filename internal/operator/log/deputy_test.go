@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	ours "larchmere.example/blindlot/internal/audit/witness"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/authority"
@@ -66,7 +67,7 @@ func startOutage(t *testing.T) *outage {
 		o.Log.Witnesses[i] = notesign.NewWitnessSigner(name, seed)
 		o.Root.Witnesses[i] = o.Log.Witnesses[i].Key()
 		now := func() time.Time { return o.now().Add(time.Duration(o.wrong.Load())) }
-		o.cfg.Witnesses = append(o.cfg.Witnesses, startKeeper(t, name, seed, t.TempDir(), ca, o.Root.Log.Keys[0], now))
+		o.cfg.Witnesses = append(o.cfg.Witnesses, startKeeper(t, name, seed, t.TempDir(), ca, o.Root.Log.Keys[0], now, ours.Quorum{}))
 	}
 
 	party := mtlstest.New(t)

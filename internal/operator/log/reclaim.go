@@ -48,7 +48,27 @@ type growable[T any] interface {
 }
 
 // continuation is findLoss for any kind of tree. byLog says whether the log has signed a note.
+//
+// If witnesses disagree on a bundle that no present key has signed, and the one chosen leads to no checkpoint of the size upTo,
+// it tries again without each one or two of them, since that many may lie.
 func continuation[T growable[T]](ctx context.Context, n *notary, byLog func(note []byte) bool, tree T, upTo uint64) (found [][]byte, note []byte) {
+	found, note, disputed := follow(ctx, n, byLog, tree, upTo)
+	for i, first := range n.witnesses {
+		for _, second := range n.witnesses[i:] {
+			if !disputed || uint64(tree.Size())+uint64(len(found)) >= upTo || ctx.Err() != nil {
+				return found, note
+			}
+			rest := n.only(func(w *witness) bool { return w != first && w != second })
+			if more, signed, _ := follow(ctx, rest, byLog, tree, upTo); len(more) > len(found) {
+				found, note = more, signed
+			}
+		}
+	}
+	return found, note
+}
+
+// follow goes from bundle to bundle, and also reports whether it had to choose among versions that no present key has signed.
+func follow[T growable[T]](ctx context.Context, n *notary, byLog func(note []byte) bool, tree T, upTo uint64) (found [][]byte, note []byte, disputed bool) {
 	for entries := [][]byte(nil); ; {
 		held := int(tree.Size() % tiles.Width)
 		var filling [][]byte // what fills the bundle: under the largest checkpoint that is signed, or else as most witnesses have it
@@ -73,8 +93,9 @@ func continuation[T growable[T]](ctx context.Context, n *notary, byLog func(note
 			anySigned = anySigned || signed
 		}
 		if filling == nil || anySigned && largest == 0 {
-			return found, note
+			return found, note, disputed
 		}
+		disputed = disputed || largest == 0 && len(votes) > 1
 		tree, entries = tree.With(filling), append(entries, filling...)
 	}
 }

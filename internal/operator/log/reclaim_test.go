@@ -46,13 +46,13 @@ func tempFile(t *testing.T, data []byte) config.Path {
 }
 
 // startKeeper runs one of this project's witnesses, with no peers, until the test ends.
-func startKeeper(t *testing.T, name string, seed [32]byte, dir string, ca *authority.Authority, log checkpoint.LogKey, now func() time.Time) Witness {
+func startKeeper(t *testing.T, name string, seed [32]byte, dir string, ca *authority.Authority, log checkpoint.LogKey, now func() time.Time, quorum ours.Quorum) Witness {
 	cert, key, err := ca.IssuePublic([]string{"127.0.0.1"}, time.Hour)
 	ok(t, err)
 	cfg := ours.Config{
 		Config: serve.Config{Name: name, DataDir: config.Path(dir)},
 		Public: serve.PublicTLS{Listen: mtlstest.FreeAddr(t), Cert: tempFile(t, cert), Key: tempFile(t, key)},
-		Key:    tempFile(t, hex.AppendEncode(nil, seed[:])), Origin: log.Name(), LogKeys: []checkpoint.LogKey{log},
+		Key:    tempFile(t, hex.AppendEncode(nil, seed[:])), Origin: log.Name(), LogKeys: []checkpoint.LogKey{log}, Quorum: quorum,
 	}
 	ok(t, ours.Create(t.Context(), cfg))
 	env := serve.NewEnv(name)
@@ -82,9 +82,17 @@ func startWithKeepers(t *testing.T, front ...func(keeper int, next http.Handler)
 	ok(t, err)
 
 	now := func() time.Time { return time.Now().Add(time.Duration(c.ahead.Load())) }
+	quorum, seeds := ours.Quorum{Size: 5, Witnesses: make([]checkpoint.WitnessKey, 7)}, make([][32]byte, 5)
+	for i, mock := range c.witnesses {
+		ok(t, quorum.Witnesses[i].UnmarshalText([]byte(mock.Key)))
+		if i < len(seeds) {
+			seeds[i] = viewtest.Seed()
+			quorum.Witnesses[i] = notesign.NewWitnessSigner(fmt.Sprint("keeper-", i), seeds[i]).Key()
+		}
+	}
 	for i, mock := range c.witnesses[:5] {
 		dirs = append(dirs, t.TempDir())
-		mock.Witness = startKeeper(t, fmt.Sprint("keeper-", i), viewtest.Seed(), dirs[i], ca, signer.Key(), now)
+		mock.Witness = startKeeper(t, fmt.Sprint("keeper-", i), seeds[i], dirs[i], ca, signer.Key(), now, quorum)
 		listen := strings.TrimPrefix(mock.URL, "https://")
 		for _, front := range front {
 			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: listen})

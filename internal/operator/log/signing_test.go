@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	ours "larchmere.example/blindlot/internal/audit/witness"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/durable/summed"
 	"larchmere.example/blindlot/internal/deploy/authority"
@@ -181,7 +182,7 @@ func TestARemovedWitnessKeepsAnAuthorityThatLeftBeforeItDid(t *testing.T) {
 	ok(t, err)
 	others, err := authority.New("the others'")
 	ok(t, err)
-	old := startKeeper(t, "old", viewtest.Seed(), t.TempDir(), own, viewtest.NewFleet(1, time.Now()).Root.Log.Keys[0], time.Now)
+	old := startKeeper(t, "old", viewtest.Seed(), t.TempDir(), own, viewtest.NewFleet(1, time.Now()).Root.Log.Keys[0], time.Now, ours.Quorum{})
 	n := new(notary)
 	for i, cfg := range []Config{
 		{Witnesses: []Witness{old}, WitnessRoots: tempFile(t, own.CertPEM)},

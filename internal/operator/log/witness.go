@@ -84,6 +84,7 @@ func (w *witness) serve(ctx context.Context, desk <-chan request, answers chan<-
 		w.record(c, err)
 		w.elsewhere.Store(errors.As(err, new(*seenMore)) || errors.As(err, new(*otherBranch)))
 		if err != nil {
+			w.showQuorum(ctx, req, err)
 			retry, wait = time.After(wait), min(2*wait, maxWitnessRetry)
 			continue
 		}
@@ -160,6 +161,9 @@ func (w *witness) cosign(ctx context.Context, req request) (cosignature, error) 
 	if status == http.StatusUnprocessableEntity {
 		return cosignature{}, &otherBranch{w.index, reply}
 	}
+	if status == http.StatusServiceUnavailable && bytes.HasPrefix(reply, []byte("halted")) {
+		return cosignature{}, errHalted
+	}
 	if status != http.StatusOK {
 		return cosignature{}, fmt.Errorf("status %d: %.200q", status, reply)
 	}
@@ -183,7 +187,7 @@ type witnessReply struct {
 }
 
 // post sends content after the proof that tree extends the witness's last checkpoint.
-func (w *witness) post(ctx context.Context, client *http.Client, tree provable, path string, content []byte) (witnessReply, error) {
+func (w *witness) post(ctx context.Context, client *http.Client, tree prover, path string, content []byte) (witnessReply, error) {
 	proof, err := tree.proveFrom(ctx, w.size)
 	if err != nil {
 		return witnessReply{}, err

@@ -18,15 +18,20 @@ import (
 
 const reloadEvery = 5 * time.Second
 
-func additionsTo(file string) string { return filepath.Join(filepath.Dir(file), serve.AdditionsFile) }
+func additionsTo(file string) []string {
+	dir := filepath.Dir(file)
+	return []string{filepath.Join(dir, serve.EarlierAdditionsFile), filepath.Join(dir, serve.AdditionsFile)}
+}
 
 // load reads a config, and then any keys that the folder adds to it.
 func load[C any](file string) (c C, err error) {
 	if err := config.Load(file, &c); err != nil {
 		return c, err
 	}
-	if err := config.Load(additionsTo(file), &c); !errors.Is(err, fs.ErrNotExist) {
-		return c, err
+	for _, additions := range additionsTo(file) {
+		if err := config.Load(additions, &c); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return c, err
+		}
 	}
 	return c, nil
 }
@@ -38,8 +43,11 @@ func followConfig[C Config](ctx context.Context, file string, current C, env ser
 	var seen []byte
 	for sleep.For(ctx, reloadEvery) == nil {
 		data, err := os.ReadFile(file)
-		additions, _ := os.ReadFile(additionsTo(file)) // load says why it cannot be read
-		if data = append(data, additions...); err != nil || bytes.Equal(data, seen) {
+		for _, name := range additionsTo(file) {
+			additions, _ := os.ReadFile(name) // load says why it cannot be read
+			data = append(data, additions...)
+		}
+		if err != nil || bytes.Equal(data, seen) {
 			continue
 		}
 		seen = data

@@ -84,5 +84,5 @@ func (p PublicTLS) ServerConfig() (*tls.Config, error) {
 
 // AdditionsFile lies beside a server's config, and has the keys that are new in this release. A server refuses
 // a config with a key that it does not know, and one of the last release may get its new folder before it is upgraded.
-// The next release moves these keys into the config, and gives any new ones a file with the next number.
-const AdditionsFile = "config-additions-1.json"
+// EarlierAdditionsFile is the last release's. It is read first, since a server may be upgraded before it gets a new folder.
+const AdditionsFile, EarlierAdditionsFile = "config-additions-2.json", "config-additions-1.json"
