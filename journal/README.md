@@ -110,6 +110,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [outliving-the-log](outliving-the-log.md): Questions outlive the log
 - [witness-catch-up](witness-catch-up.md): A witness that cannot trust its disk
 - [witness-deposits](witness-deposits.md): A cosignature outlives its witness's disk
+- [witnesses-follow-a-quorum](witnesses-follow-a-quorum.md): A witness leaves a dead branch for a quorum's
 - [monitor](monitor.md): What a monitor calls an alert
 - [monitor-alerts](monitor-alerts.md): What the monitor takes for a rollout, and when it stops saying that all is well
 - [exact-quota](exact-quota.md): An exact quota

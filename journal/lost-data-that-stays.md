@@ -13,9 +13,9 @@ Each case of lost data among the [known issues](../docs/known-issues.md), and wh
 | Two lost disks take a binary that no archive holds, or an entry that no witness keeps | Proof | `log.TestKnownIssueATailIsSignedIfNoWitnessShowsWhatWasLost`, for the entry |
 | They take a release's name that the survivor and every archive lack | [Fixed for the rest](bugs/lost-disks-take-names-of-releases.md). Proof while names stay with the operator. A sealed copy elsewhere is a choice | `controller.TestKnownIssueARestoreForgetsTheNamesOfReleases` |
 | The log then signs a fork | [Proof](bugs/fork-signed-before-blind-witnesses.md) | The first |
-| Witnesses of lost entries mislead one that restarts | Proof, while the halt is a promise | `witness.TestKnownIssueADeadBranchThatIsNoShorterStrandsAWitnessThatRestarts` |
+| Witnesses of lost entries mislead one that restarts | [Fixed](witnesses-follow-a-quorum.md), unless their branch is the longer | `witness.TestKnownIssueADeadBranchThatIsLongerStrandsAWitnessThatRestarts` |
 | Replaced machines of `dd575e06` fork the log | Proof | `log.TestKnownIssueReplacedMachinesOfTheLastReleaseForkTheLog` |
-| A request from before a restore strands a witness | Attempt, and proof for other witness software | `log.TestKnownIssueARequestFromBeforeARestoreStrandsALateWitness` |
+| A request from before a restore strands a witness | [Fixed](witnesses-follow-a-quorum.md), and proof for other witness software | |
 
 **Binaries and entries.** A log of three must acknowledge with one replica down, so with two copies. If both are lost and nobody else was given one, no bytes are left. If one of those disks turns up, its entries [now come back](bugs/lost-disk-outranks-cosigned-entries.md).
 

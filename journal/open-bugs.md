@@ -16,14 +16,11 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Two old disks and an old spender | `sim.AnOldDiskThatMissedAPeersRefillVoidsNothing` | [The rest of a fix](bugs/restart-before-voiding-forgets-a-refill.md) |
 | Before a voiding has been copied | `sim.PeersAcceptATokenAgainUntilOneHasCopiedTheVoiding` | [The rest of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | A downgrade drops a pending void | **None.** It needs the programs of `dd575e06`. An independent test, by a model, saw it once | [That release cannot read the mark](bugs/restart-before-voiding-forgets-a-refill.md) |
-| Replaced old log machines fork the log | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` | [Proof, short of a new key](lost-data-that-stays.md#the-log) |
-| A request from before a restore | `log.ARequestFromBeforeARestoreStrandsALateWitness` | [Attempt](lost-data-that-stays.md#the-log) |
 | A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
 | The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted`, `sim.ASpenderThatReturnsAsTheSecondOfTwoOldDisksStartsVoidsTheShard` | The cost of [two](bugs/restart-hides-two-old-disks.md) [fixes](bugs/early-spender-shows-only-one-disk.md) |
 | The same for one disk | `sim.AnEmptyDiskBesideAPeerThatRestartsTwiceVoidsTheShard` | [The cost of a fix, and an attempt that accepted a token twice](bugs/early-spender-shows-only-one-disk.md) |
 | The same after a peer's refill | `sim.ASpenderOfTheLastReleaseVoidsAfterAPeersRefill` | [The cost of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
-| A witness outvotes kept entries | `log.AHostileWitnessOutvotesEntriesUnderARetiredKey` | [The rest of a fix](bugs/key-rotation-voids-kept-entries.md) |
 | One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore`, `sim.AReplicaThatWentDownBeforeItVoidedVoidsALaterEpoch` | [Attempt](bugs/shard-voided-once-more.md), and [the cost of a fix](bugs/crash-forgets-an-old-peer.md) |
 | An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit` | [Peers' credit](bugs/crash-loses-peers-credit.md), [its own](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
 | A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
@@ -120,6 +117,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A quota that ends while an issuer is down | [That issuer may hold credit](bugs/doubt-was-quota-exceeded.md) | |
 | SDKs that end quietly, llama.cpp's caches, stock nginx | [Other programs](sdks-that-lose-errors.md) | `interop.NginxShowsAGatewayThePhonesTreeSize` |
 | A further hop of HTTP/1.0 that writes no `Via` | [The proxy gets the same bytes either way](streams-over-http-1.0.md) | `proxy.AFurtherHopOfHTTP10PassesACutAnswerForWhole` |
+| Replaced old log machines fork the log | [They talk only to witnesses, which cannot tell releases apart](lost-data-that-stays.md#the-log) | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` |
 | A restore that a leader of `68e117b` forgot | That release stored the fleet as never restored, and no later one can tell. It can no longer run beside ours | `plan.ALeaderOfTheLastReleaseForgetsARestore` |
 | A release that writes garbage, slow questions | Only its author knows a right answer, and [a slowed server looks sick](bugs/test-ends-an-answer.md) | |
 | `touch` | [It looks like a write that was undone](bugs/touch-hides-a-mapped-write.md) | |

@@ -11,4 +11,4 @@ Anybody can make such bundles up without end, so a leader follows them only up t
 
 **Test.** `log.TestBundlesUnderARetiredKeyAreReclaimedIfAPresentOneEndsThem`.
 
-**What is left.** If only one honest witness holds such a bundle, a hostile one can outvote it. Take that one out of the config.
+**Later.** If only one honest witness held such a bundle, a hostile one could outvote it. Where versions differ and the chain ends short, the log now tries again without each one or two witnesses, which is at most 28 tries for seven. `log.TestHostileWitnessesOutvoteNoEntriesUnderARetiredKey` shows it.

@@ -64,6 +64,11 @@ func TestMistakesNameTheirKey(t *testing.T) {
 		`serves seat 0`:    func(t *Topology) { last(t).Seats = Seats{0} },
 		`shard 0 needs 3`:  func(t *Topology) { t.Machines = slices.Delete(t.Machines, 10, 11) },
 		`"witness_quorum"`: func(t *Topology) { t.WitnessQuorum = 3 },
+		`at most 4 witnesses`: func(t *Topology) {
+			for i, m := range t.Machines {
+				t.Machines[i].OtherSoftware = m.Role == "witness" && m.Name > "witness-2"
+			}
+		},
 		`from 5 to 6`: func(t *Topology) {
 			i := slices.IndexFunc(t.Machines, func(m Machine) bool { return m.Role == "witness" })
 			t.Machines, t.WitnessQuorum = slices.Delete(t.Machines, i, i+1), 4

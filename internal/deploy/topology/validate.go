@@ -75,6 +75,8 @@ func (t *Topology) Validate() error {
 	switch {
 	case t.Quorum() > witnesses || t.Quorum() < max(2, leastQuorum(witnesses)):
 		return fmt.Errorf(`key "witness_quorum": with %d witnesses it must be from %d to %d`, witnesses, max(2, leastQuorum(witnesses)), witnesses)
+	case len(slices.DeleteFunc(t.With(mtls.Witness), func(m Machine) bool { return !m.OtherSoftware })) >= t.Quorum():
+		return fmt.Errorf(`key "other_software": at most %d witnesses may have it, so that every quorum has one that keeps the log's entries`, t.Quorum()-1)
 	case t.Floor() < 1 || t.Floor() > t.firstPoolSize():
 		return fmt.Errorf(`key "min_live_seats": must be from 1 to the number of seats, %d`, t.firstPoolSize())
 	case t.Accounts != nil:
