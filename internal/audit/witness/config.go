@@ -56,7 +56,7 @@ func (c Config) Validate() error {
 	case len(c.LogKeys) == 0:
 		return errors.New(`key "log_keys" is missing`)
 	}
-	if err := c.Quorum.validate(); err != nil {
+	if err := c.checkSize(); err != nil {
 		return err
 	}
 	seen := map[[32]byte]bool{{}: true}

@@ -23,7 +23,7 @@ type Quorum struct {
 	Witnesses []checkpoint.WitnessKey `json:"witnesses,omitempty"`
 }
 
-func (q Quorum) validate() error {
+func (q Quorum) checkSize() error {
 	keys := map[[32]byte]bool{}
 	for _, key := range q.Witnesses {
 		keys[key.Public()] = true
