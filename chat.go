@@ -25,8 +25,8 @@ type chatKey struct{}
 // They go to one node whatever their words, until the chat has been idle for an hour or is a day old. A new name is a new chat,
 // with a draw of its own. So give each chat a name, and keep it for every turn and retry. An empty name is none.
 //
-// The name stays on the device, which stores only a keyed digest of it. Without one the client recognises a chat by its
-// history, and where it cannot tell a retry from a new chat it pays a redraw, or refuses with [SameWords].
+// The name stays on the device, which stores only a keyed digest of it. All of a sender's chat requests that have no name
+// go to one node for a day, 16 at a time. With "require_chat_names" in the configuration they are [Rejected] instead.
 func WithChat(ctx context.Context, name string) context.Context {
 	return context.WithValue(ctx, chatKey{}, name)
 }

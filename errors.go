@@ -33,7 +33,7 @@ const (
 	Unavailable       = call.Unavailable       // the service did not answer in time
 	Busy              = call.Busy              // the service is overloaded
 	SteeringSuspected = call.SteeringSuspected // so many questions failed that new draws are being spaced
-	SameWords         = call.SameWords         // an unnamed chat has the words of one that was stopped or failed, and no redraw is left
+	SameWords         = call.SameWords         // never returned; it stays so that programs which name it still compile
 	Interrupted       = call.Interrupted       // the answer broke off, and what came is not the whole of it
 	Unauthorized      = call.Unauthorized      // the issuer refused the account token
 	QuotaExceeded     = call.QuotaExceeded     // the account has used today's questions

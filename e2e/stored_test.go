@@ -190,26 +190,25 @@ func (s stored) checkTokens(h history) {
 	}
 }
 
-// checkChats shows that the phone's unanswered question and its open chat go back to the seats that were drawn for them.
+// checkChats shows that the phone's unanswered question goes back to the seat that was drawn for it,
+// and that its open chat, which has no name, goes on at one seat that is drawn for its sender.
 func (s stored) checkChats(h history) {
-	ties := func() []draw.Tie {
+	ties := func() []*draw.Tie {
 		return must(device.Read(s.t.Context(), must(device.OpenDir(s.file("phone"))))).Draws.Ties
 	}
 	before := ties()
-	if len(before) < 2 {
+	if len(before) == 0 || before[len(before)-1].Of != draw.OfRequest {
 		s.t.Fatalf("the phone came back with the ties %+v", before)
 	}
-	chat, question := before[len(before)-2], before[len(before)-1]
-	wantLatest := func(what string, want draw.Tie) {
-		now := ties()
-		if got := now[len(now)-1]; got.ID != want.ID || got.Seat != want.Seat {
-			s.t.Errorf("%s was tied as %+v, and went on as %+v", what, want, got)
-		}
-	}
+	question := before[len(before)-1]
 	turns := fmt.Sprintf(`%s, {"role": "assistant", "content": %q}, {"role": "user", "content": "And now a fever."}]`, strings.TrimSuffix(openedChat, "]"), h.Reply)
-	chatOnce(s.t, s.command(s.phone().proxyArgs()...), turns)
-	wantLatest("the chat", chat)
-	if r := s.askOnce(unanswered); len(question.Questions) != 1 || *r.Seat != int(question.Seat) {
+	for range 2 {
+		chatOnce(s.t, s.command(s.phone().proxyArgs()...), turns)
+	}
+	if daily := slices.DeleteFunc(ties(), func(t *draw.Tie) bool { return !t.Daily }); len(daily) != 1 || daily[0].Moves > 0 {
+		s.t.Errorf("the chat went on under the ties %+v", daily)
+	}
+	if r := s.askOnce(unanswered); *r.Seat != int(question.Seat) {
 		s.t.Errorf("the unanswered question was tied as %+v, and got %+v", question, r)
 	}
 }

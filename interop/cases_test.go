@@ -67,6 +67,8 @@ var clientCases = []clientCase{
 		config["relays"] = []string{"https://" + mtlstest.FreeAddr(t)}
 	}},
 	{name: "named chats", builtin: true, sequence: namedChatsKeepTheirSeats},
+	{name: "unnamed chats", builtin: true, sequence: unnamedChatsKeepTheirSendersSeat},
+	{name: "names that are required", builtin: true, config: set("require_chat_names", true), sequence: onlyNamedChatsAreSent},
 	{name: "an answer that was read", builtin: true, sequence: theSameWordsDrawAgainOnceAnswered},
 	{name: "cancelling", sequence: cancellingFreesTheNode},
 	{name: "an abort while the app reads on", sequence: anAbortedAnswerFails},
@@ -95,16 +97,37 @@ func namedChatsKeepTheirSeats(t *testing.T, ask device, stream bool) {
 	}
 }
 
-// Only an unanswered question is held to its seat. A client that seemed to leave answers unread would spend the device's redraws.
+// Only an unanswered request is held to its seat. A client that seemed to leave answers unread would send all such chats to one.
 func theSameWordsDrawAgainOnceAnswered(t *testing.T, ask device, stream bool) {
-	first := ask(call{Text: "again", Stream: stream})
-	for range 15 {
-		got := ask(call{Text: "again", Stream: stream})
+	first := ask(call{Chat: "again", Text: "again", Stream: stream})
+	for i := range 15 {
+		got := ask(call{Chat: fmt.Sprint("again ", i), Text: "again", Stream: stream})
 		if wantWhole(t, got, builtinAnswer([]byte("again"))); got.Seat != first.Seat {
 			return
 		}
 	}
 	t.Error("sixteen questions met one seat")
+}
+
+// By chance, a client that draws for each of them passes once in 4^15 times.
+func unnamedChatsKeepTheirSendersSeat(t *testing.T, ask device, stream bool) {
+	seats := map[uint32]bool{}
+	for i := range 16 {
+		text := fmt.Sprint("unlike any other ", i)
+		got := ask(call{Text: text, Stream: stream})
+		wantWhole(t, got, builtinAnswer([]byte(text)))
+		seats[got.Seat] = true
+	}
+	if len(seats) != 1 {
+		t.Errorf("one sender met the seats %v", seats)
+	}
+}
+
+func onlyNamedChatsAreSent(t *testing.T, ask device, stream bool) {
+	if got := ask(call{Text: "q", Stream: stream}); got.Code != blindlot.Rejected {
+		t.Errorf("an unnamed chat got %+v", got)
+	}
+	wantWhole(t, ask(call{Chat: "a name", Text: "q", Stream: stream}), builtinAnswer([]byte("q")))
 }
 
 // A stream has shown some text by the cut. An answer that is not streamed has not, so its question merely went unanswered.

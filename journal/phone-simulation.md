@@ -49,7 +49,7 @@ We narrowed them four times, and later looked at each again.
 
 An independent reading, by a model, found more:
 
-- The spare redraw excuses real strandings. Seed 2218 without it is now a known issue. Only a request that names a seat shows that such a pool is dead, and to draw again for nothing would let servers choose among draws.
+- The spare redraw excuses real strandings. Seed 2218 without it became a known issue (1280, since stopped buttons cost no redraws). Only a request that names a seat shows that such a pool is dead, and to draw again for nothing would let servers choose among draws.
 - A call that ended in `steering-suspected` was owed nothing. That excuse is gone.
 - One listed dead seat cancelled the debt even beside a sound pool. Without that excuse 5,000 seeds passed, but four of under 12,000 fresh ones were stranded: 9002285, 9006263, 9006862 and 9010865. In the three that failed again, the chat's one overdraft draws that seat.
   A uniform draw cannot avoid it, and a second overdraft at once would break the rule that each move restarts the ten minutes. So the excuse now holds only for a call that did draw such a seat, and seed 9006862 without it is a known issue.

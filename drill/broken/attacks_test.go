@@ -72,7 +72,7 @@ var attackScenes = []scene{
 		name: "vetoed draws", fields: attack(workload.VetoedDraws, 4, ""), targets: 10,
 		builds: []build{{{
 			name: "a veto is free", shows: shows(breaks(check.UnfairDraws, "redraws for")),
-			file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.reseat(pick)", broken: "if !barred { s.Budget -= Unit }; tie.reseat(pick)",
+			file: "internal/phone/draw/move.go", sound: "s.Budget -= Unit", broken: "if !barred { s.Budget -= Unit }",
 		}}},
 	},
 	{
@@ -83,8 +83,8 @@ var attackScenes = []scene{
 		builds: []build{
 			{{
 				name: "redraws are free", shows: shows(breaks(check.UnfairDraws, "redraws for"), missed(workload.TargetQuestionExposure)),
-				file: "internal/phone/draw/draw.go", sound: "s.Budget -= Unit\n\ttie.reseat(pick)\n\ttie.Moves++",
-				broken: "tie.reseat(pick)",
+				file: "internal/phone/draw/move.go", sound: "s.Budget -= Unit\n\tmoves := tie.Moves + 1",
+				broken: "moves := tie.Moves",
 			}},
 			{{
 				name: "half of all draws go to the compromised seat", shows: shows(missed(workload.TargetAttemptExposure)),

@@ -25,7 +25,7 @@ var faultScenes = []scene{
 		builds: []build{
 			{{
 				name: "a later turn draws again", shows: shows(breaks(check.UnfairDraws, "is a later turn")),
-				file: "internal/phone/draw/route.go", sound: "chat := s.chatOf(c)", broken: "var chat *Tie",
+				file: "internal/phone/draw/route.go", sound: "tie := s.find(k.holder, c.pool)", broken: "tie := (*Tie)(nil)",
 			}},
 			{{
 				name: "a later turn does not ask for the guard", shows: shows(breaks(check.Fallbacks, "left with no guard")),
@@ -47,7 +47,7 @@ var faultScenes = []scene{
 		builds: []build{
 			{{
 				name: "each turn gets a new secret", shows: shows(missed(workload.TurnFirstP99), missed(workload.PrefillRatio)),
-				file: "internal/phone/call/turn.go", sound: "before = *last", broken: "_ = last",
+				file: "internal/phone/call/turn.go", sound: "last != nil && last.place != nil", broken: "last != nil && false",
 			}},
 		},
 	},

@@ -200,13 +200,13 @@ var (
 // telling is how much of either end of a drill's question tells it from others. Each turn of a chat starts alike.
 const telling = 128
 
-// describe stands in for the client's reading of a question. A drill's needs no cleaning, and a chat is named by its start.
+// describe stands in for the client's reading of a question. A drill's needs no cleaning.
 func describe(q client.Question) call.Question {
 	n := min(len(q.Body), telling)
 	start, end := string(q.Body[:n]), q.Body[len(q.Body)-n:]
 	asked := call.Question{Request: seal.Request{Head: askHead, Body: q.Body}, Content: draw.Single(start, end), Model: q.Model, Streamed: true}
 	if q.Chat {
-		asked.Request.Head, asked.Content, asked.Chat, asked.AnyStatus = chatHead, asked.Content.Named(start), true, true
+		asked.Request.Head, asked.Content, asked.Chat, asked.AnyStatus = chatHead, draw.Chat(nil, append([]byte(start), end...)).Named(q.ChatName), true, true
 		asked.Prompt = len(q.Body) - len("]}") // Its messages come last.
 	}
 	return asked

@@ -1,9 +1,11 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -26,6 +28,8 @@ type asking struct {
 	spec engine.Spec
 	// chat is the conversation up to this turn, if the workload has chats.
 	chat engine.Chat
+	// opening is the ID of that conversation's first turn, from which the chat has its name.
+	opening record.ID
 	// keepsTokens says that the phone's wallet is left alone.
 	keepsTokens bool
 
@@ -140,7 +144,9 @@ func (a *asking) compose() (client.Question, func() verifier) {
 	q, model := &a.plan, a.g.Plan.Model(a.record.Pool)
 	if a.g.Plan.Clients.NextTurnShare > 0 && !q.Targeted {
 		a.chat = a.chat.Ask(a.spec, q.RequestBytes, q.Seed)
-		return client.Question{Body: a.chat.Request(), Chat: true, Model: model}, func() verifier { return engine.NewChatVerifier(a.spec, a.chat) }
+		a.opening = cmp.Or(a.opening, a.record.ID)
+		turn := client.Question{Body: a.chat.Request(), Chat: true, ChatName: fmt.Sprint(a.opening), Model: model}
+		return turn, func() verifier { return engine.NewChatVerifier(a.spec, a.chat) }
 	}
 	body := a.spec.Body(q.RequestBytes, q.Seed)
 	digest := sha256.Sum256(body)
@@ -351,6 +357,7 @@ func (a *asking) followUp(result record.Result, v verifier) {
 	if q, ok := g.Plan.NextTurn(a.rand, a.plan, g.now()); ok {
 		next := g.newAsking(q)
 		next.record.Of, next.record.Pool, next.chat = a.record.ID, a.record.Pool, a.chat.Answered(chat.Text())
+		next.opening = a.opening
 		next.phone = g.use(a.phone) // the app stays open between turns
 		g.schedule(next)
 	}

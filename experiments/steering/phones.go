@@ -83,7 +83,7 @@ func (ps *phones) question(q workload.Question) *record.Question {
 		r.Draws = append(r.Draws, record.Draw{Seat: pick.Seat, LiveSeats: seats.Live(), Paid: paid})
 	}
 	ps.change(q.Device, func(s *draw.State) { pick, _ = s.Begin(draw.Single("", secret[:]), seats, time.Now(), time.Now()) })
-	defer ps.change(q.Device, func(s *draw.State) { s.End(pick, draw.Answered, "", time.Now()) })
+	defer ps.change(q.Device, func(s *draw.State) { s.End(pick, draw.Answered, time.Now()) })
 	drew(false)
 	var others []uint32
 	for _, seat := range rand.Perm(seats.Live()) {

@@ -61,7 +61,7 @@ type Question struct {
 	Content draw.Content
 	// Model chooses the pools that may answer. It may be empty.
 	Model string
-	// Chat says that later turns may follow. Said is what the assistant has already said to the last turn, as before a tool's result.
+	// Chat says that it is a chat request. Said is what the assistant has already said to the last turn, as before a tool's result.
 	Chat bool
 	Said string
 	// Prompt is how much of the start of the body the chat's next turn will repeat, or zero.

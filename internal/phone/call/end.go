@@ -2,7 +2,6 @@ package call
 
 import (
 	"net/http"
-	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
@@ -31,25 +30,26 @@ type Ending struct {
 // which is the safe side. One that is stored as answered may be stored again with another How.
 type Record struct {
 	How draw.Ending
+	// Content is the question's, for device.UpdateFor. It is nil if the call had no question.
+	Content *draw.Content
 
 	device  *Device
 	seating draw.Seating // of Kind None if the question never had a seat
 	wait    time.Time
-	text    string
 }
 
 // Apply changes a state. It may run after the call is closed.
 func (r Record) Apply(now Time, st *device.State) {
 	if r.seating.Kind != draw.None {
-		st.Draws.End(r.seating, r.How, r.text, now.Wall)
+		st.Draws.End(r.seating, r.How, now.Wall)
 	} else {
 		st.Draws.EndWait(r.wait)
 	}
 	st.Overloaded = r.device.routes.noteOverload(now, st.Overloaded)
 }
 
-// Alarm returns that of the question's pool.
-func (r Record) Alarm(st *device.State) draw.Alarm { return st.Draws.In(r.seating.Pool).Alarm }
+// Alarm returns that of the question's pool, or of that pool's senders.
+func (r Record) Alarm(st *device.State) draw.Alarm { return st.Draws.In(r.seating.Account()).Alarm }
 
 // End ends a call that is Done, or whose first Update failed. It returns the record to store, and any request
 // that tells the node to stop at once. If that is lost, the node stops when it has had no reader for a while.
@@ -75,13 +75,11 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 		c.endAttempt(nil)
 	}
 	if c.question.Chat && c.seat.recipient != nil {
-		c.device.kept.keep(now, c.seat.seating.Tie, c.seat.recipient)
+		c.device.kept.keep(now, c.seat.seating.Tie, c.seat.recipient, c.seat.turn)
 	}
-	r := Record{How: c.ending(e), device: c.device, seating: c.seat.seating, wait: c.seat.waitsUntil}
-	r.seating.Shown = c.machine.Attempts() > 0
-	text := c.question.Said + e.Text
-	c.seat.turn.hear(text, c.question.Sampled && c.question.Said == "")
-	r.text = strings.Clone(text[:min(len(text), draw.AnswerBytes)]) // so that the rest can be freed
+	r := Record{How: c.ending(e), Content: new(c.question.Content), device: c.device, seating: c.seat.seating, wait: c.seat.waitsUntil}
+	r.seating.Heard = c.question.Chat && c.answer.delivered
+	c.seat.turn.hear(c.question.Said+e.Text, c.question.Sampled && c.question.Said == "")
 	return r, cancel
 }
 

@@ -15,11 +15,11 @@ const maxKept = 256
 
 // kept is what a device holds in memory for questions to come: each open chat's bundle and last turn, and the work of Prepare.
 //
-// A bundle never serves another chat than the one that it was fetched for. A node that gave each device
+// A bundle never serves another tie than the one that it was fetched for. A node that gave each device
 // a key of its own could otherwise tell when the same device came back.
 type kept struct {
 	chats map[draw.TieID]keptBundle
-	turns map[turnKey]*turn
+	turns turns
 	// forDraw is the last preparation for a held draw, and forChat the last for a chat's next turn.
 	forDraw, forChat *preparation
 	// held is the last draw that this Device prepared, and heldAt its time by the steady clock.
@@ -30,6 +30,7 @@ type kept struct {
 type keptBundle struct {
 	recipient *view.Recipient
 	at        time.Time
+	turn      *turn // the last that was sent under the tie, or nil
 }
 
 func (k *kept) slot(tie draw.TieID) **preparation {
@@ -75,7 +76,7 @@ func (k *kept) admitted(now Time, p *preparation, recipient *view.Recipient) {
 	p.recipient = recipient
 	p.wakeFollower()
 	if p.tie != 0 {
-		k.keep(now, p.tie, recipient)
+		k.keep(now, p.tie, recipient, k.chats[p.tie].turn)
 	}
 }
 
@@ -85,55 +86,29 @@ func (k *kept) lacksPart(tie draw.TieID, pick draw.Pick, photo []byte) bool {
 	return photo != nil && (p == nil || p.tie != tie || p.pick.Seat != pick.Seat || !bytes.Equal(p.span, photo))
 }
 
-// keep remembers a chat's bundle.
-func (k *kept) keep(now Time, tie draw.TieID, recipient *view.Recipient) {
-	put(&k.chats, tie, keptBundle{recipient, now.Wall})
-	trim(k.chats, maxKept, now, func(b keptBundle) time.Time { return b.at })
-}
-
-// keepTurn remembers a chat's last request.
-func (k *kept) keepTurn(now Time, key turnKey, t *turn) {
-	put(&k.turns, key, t)
-	trim(k.turns, draw.MaxChats, now, func(t *turn) time.Time { return t.at })
-}
-
-// noteGuess follows a request that has got no chat's secret. It may have been a guess at any of its caller's.
-func (k *kept) noteGuess(c Claim) {
-	for key, t := range k.turns {
-		if key.caller == c.Caller {
-			*t.guessedLike(c) = true
-		}
+// keep remembers a chat's bundle. It forgets those that have gone idle, and the longest idle if there are too many.
+func (k *kept) keep(now Time, tie draw.TieID, recipient *view.Recipient, last *turn) {
+	put(&k.chats, tie, keptBundle{recipient, now.Wall, last})
+	maps.DeleteFunc(k.chats, func(_ draw.TieID, b keptBundle) bool { return now.Wall.Sub(b.at) > draw.TieIdle })
+	if len(k.chats) > maxKept {
+		byAge := func(a, b draw.TieID) int { return k.chats[a].at.Compare(k.chats[b].at) }
+		delete(k.chats, slices.MinFunc(slices.Collect(maps.Keys(k.chats)), byAge))
 	}
 }
 
-// anyTurn returns a chat's last request by some caller, or nil.
-func (k *kept) anyTurn(tie draw.TieID) *turn {
-	for key, t := range k.turns {
-		if key.tie == tie {
-			return t
-		}
-	}
-	return nil
+// isAnothers reports whether only other callers have asked under a tie whose bundle is kept.
+func (k *kept) isAnothers(tie draw.TieID, caller digest) bool {
+	last := k.chats[tie].turn
+	return last != nil && last.caller != caller && !slices.ContainsFunc(k.turns.byCaller[caller], func(t *turn) bool { return t.tie == tie })
 }
 
-// isAnothers reports whether only other callers have asked in a chat.
-func (k *kept) isAnothers(key turnKey) bool { return k.turns[key] == nil && k.anyTurn(key.tie) != nil }
-
-// trim follows the addition of a chat. It forgets those that have gone idle, and the longest idle if there are too many.
-func trim[K comparable, V any](chats map[K]V, most int, now Time, usedAt func(V) time.Time) {
-	maps.DeleteFunc(chats, func(_ K, v V) bool { return now.Wall.Sub(usedAt(v)) > draw.TieIdle })
-	if len(chats) > most {
-		byAge := func(a, b K) int { return usedAt(chats[a]).Compare(usedAt(chats[b])) }
-		delete(chats, slices.MinFunc(slices.Collect(maps.Keys(chats)), byAge))
+// historySize returns how much of a draft's body its seat's node is thought to have.
+func (k *kept) historySize(now Time, s draw.Seating, draft *Draft) int {
+	last, _ := bestOf(k.turns.at(draft.Caller, s), &draft.Question)
+	if last == nil {
+		return 0
 	}
-}
-
-// historySize returns how much of a chat its seat's node is thought to have.
-func (k *kept) historySize(now Time, s draw.Seating) int {
-	if t := k.anyTurn(s.Tie); t != nil && t.seat == s.Seat {
-		return t.history.alive(now).size
-	}
-	return 0
+	return last.history.alive(now).size
 }
 
 // recipient returns a chat's bundle, as it was last verified, or nil.

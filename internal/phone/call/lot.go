@@ -5,7 +5,6 @@ import (
 	"math/big"
 	"slices"
 	"strings"
-	"time"
 
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
@@ -34,7 +33,7 @@ func (s *Snapshot) follow(p draw.Pick) (draw.Pick, bool) {
 	next.Release = release
 	// A tie from a state of version 1 has no release.
 	changed := p.Release != [32]byte{} && p.Release != release
-	if state == manifest.Out || !in.MeetsFloor() || changed && (!in.Follows(p.Release, release) || slices.Contains(s.keepsRelease, p.Pool) && s.Scarce(next)) {
+	if state == manifest.Out || !in.MeetsFloor() || changed && (!in.Follows(p.Release, release) || slices.Contains(s.keepsRelease, p.Account()) && s.Scarce(next)) {
 		return p, false
 	}
 	return next, true
@@ -139,20 +138,4 @@ func (e eachLot) Follow(p draw.Pick) (draw.Pick, bool) {
 		return p, false
 	}
 	return e.follow(p)
-}
-
-// offShift reports whether a draw is held at a seat that the app team's schedule has out of service at a time.
-func (d *Device) offShift(s *Snapshot, h *draw.Held, at time.Time) bool {
-	if h == nil {
-		return false
-	}
-	var pools pool.List
-	if s.drawable != nil {
-		pools = s.drawable.Pools()
-	} else if pools = s.memory.Rosters(d.shipped); pools == nil {
-		return false
-	}
-	seat := attest.Seat(h.Seat)
-	p := pools[pools.Of(seat)]
-	return p.Roster.Has(seat) && !p.At(at).Roster.Has(seat)
 }

@@ -78,7 +78,7 @@ func (d *Device) Plans(now Time, st *device.State, model string, draft *Draft) (
 	if draft != nil {
 		if seating := draws.Claim(draft.Content.In(pool), now.Wall); seating.Kind == draw.Later || seating.Kind == draw.Retry {
 			tie, chatSeat, hasChat = seating.Tie, seating.Pick, true
-			chatPhoto, mayDraw = draft.photo(d.kept.historySize(now, seating)), false
+			chatPhoto, mayDraw = draft.photo(d.kept.historySize(now, seating, draft)), false
 		} else {
 			photo = draft.photo(0)
 		}
@@ -133,7 +133,9 @@ type prepared struct {
 // Prepare returns the call for a plan and the Update with which it must begin, or nil if there is no need for it now.
 // The driver must Close the call. A failure needs no report: the question will meet it again, or will not need to.
 func (d *Device) Prepare(now Time, driver Driver, plan Plan) (*Call, *Update) {
-	bundleIsOld := plan.tie != 0 && plan.made.Sub(d.kept.chats[plan.tie].at) > timing.PreparedHold
+	// A sender's next request may open a chat, and then takes only a bundle that no request has used.
+	used := plan.tie != 0 && plan.pick.Daily && d.kept.forChat == nil
+	bundleIsOld := used || plan.tie != 0 && plan.made.Sub(d.kept.chats[plan.tie].at) > timing.PreparedHold
 	needed := plan.pick == nil || bundleIsOld || d.kept.lacksPart(plan.tie, *plan.pick, plan.photo)
 	if d.Asking() || !needed {
 		return nil, nil

@@ -47,8 +47,8 @@ func Redraws(st *device.State) int { return max(0, st.Draws.Budget/draw.Unit+st.
 
 // Heard is what the app has read of an answer that is still open.
 type Heard struct {
-	Seating draw.Seating
-	Text    string
+	Call *Call
+	Text string
 }
 
 // Ask returns the call for a question, and the Update with which it must begin. That takes the seat that is already the
@@ -66,17 +66,19 @@ func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, he
 	var seating draw.Seating
 	claim := func(now Time, st *device.State, last *Snapshot) *Snapshot {
 		for _, h := range heard {
-			st.Draws.Heard(h.Seating, h.Text)
-			d.kept.turns[turnKey{h.Seating.Tie, q.Caller}].hear(h.Text, false)
+			h.Call.seat.turn.hear(h.Text, false)
 		}
 		c.retryLost(now, st)
 		d.kept.keepHeld(Time{now.Steady, asked.Wall}, &st.Draws)
 		if pool, known := d.firstChoice(last.memory.Pools(), q.Model); known {
 			content := q.Content.In(pool)
-			if c.seat.offShift = d.offShift(last, st.Draws.In(pool).Held, asked.Wall); c.seat.offShift {
+			c.seat.offShift = d.offShift(last, st.Draws.In(pool).Held, asked.Wall)
+			if c.seat.offShift || d.shiftChanged(last, st.Draws.SendersTie(content), asked.Wall) {
 				content = content.NeedingView()
 			}
-			seating = st.Draws.Claim(content, asked.Wall)
+			if seating = st.Draws.Claim(content, asked.Wall); last.verified != nil {
+				st.Draws.Review(seating, eachLot{last, d}, asked.Wall)
+			}
 		}
 		if seating.Kind == draw.None && c.mayDrawAhead(now, asked.Wall, st, last) {
 			seating = st.Draws.DrawAhead(q.Content, c.lot(last), asked.Wall)
@@ -141,7 +143,7 @@ func (c *Call) draw() {
 	var (
 		seating draw.Seating
 		wait    time.Duration
-		alarmed bool
+		shifted bool
 		l       lot
 		home    = c.route.region.Home
 	)
@@ -150,10 +152,10 @@ func (c *Call) draw() {
 			return // The Machine must look again, since the wallet may have no token for the new region.
 		}
 		if l = c.drawable(now, stored); l.from != nil {
-			own := draws.In(l.Pool())
-			if alarmed = own.Alarm.Raised(); c.seat.offShift && c.device.offShift(l.Snapshot, own.Held, l.drawable.Time()) {
+			if own := draws.In(l.Pool()); c.seat.offShift && c.device.offShift(l.Snapshot, own.Held, l.drawable.Time()) {
 				own.Held = nil
 			}
+			shifted = c.followShift(now, draws, l)
 			seating, wait = draws.Begin(c.question.Content, l, now.Wall, l.drawable.Time())
 		}
 		if seating.Kind != draw.None {
@@ -161,12 +163,17 @@ func (c *Call) draw() {
 		}
 	}, func(now Time) {
 		switch {
-		case seating.Moved:
-			c.hold(seating, Paid)
+		case seating.Kind == draw.Later && shifted:
+			c.hold(seating, Free)
 		case seating.Kind != draw.None:
 			c.hold(seating, drawKinds[seating.Kind])
 		case wait > 0:
-			c.machine.Spaced(now.Steady, wait, spacedError(seating.Ambiguous && !alarmed, wait.Round(time.Second/10)))
+			const words = "many questions have gone unanswered, and the next new one must wait %v"
+			c.machine.Spaced(now.Steady, wait, Errorf(SteeringSuspected, words, wait.Round(time.Second/10)))
+		case seating.Crowded:
+			const words = "this client has no room to remember another chat or unanswered request of this sender's until older ones end: " +
+				`give each user a "user" or an API key of their own, or use several clients`
+			c.fail(now, 0, Final(Errorf(Busy, words)))
 		case l.from != nil:
 			const words = "%d of %d seats are live, and this device has drawn too many chats from so few"
 			c.fail(now, 0, Final(Errorf(FleetTooSmall, words, l.Live(), l.Roster())))
@@ -174,14 +181,6 @@ func (c *Call) draw() {
 			c.fail(now, 0, l.refusal())
 		}
 	})
-}
-
-func spacedError(sameWords bool, wait time.Duration) error {
-	if sameWords {
-		return Errorf(SameWords, "a request with the same words was stopped or went unanswered, and this one cannot pay for another node for %v: "+
-			"an app that names its chats never waits for this", wait)
-	}
-	return Errorf(SteeringSuspected, "many questions have gone unanswered, and the next new one must wait %v", wait)
 }
 
 func (c *Call) drawForLater() {
@@ -256,15 +255,19 @@ func (c *Call) hold(seating draw.Seating, kind DrawKind) {
 	c.seat.draws++
 	c.notify(Draw{Kind: kind, Seat: seating.Seat, LiveSeats: int(seating.Live)})
 
-	s := question.Seating{Later: first && seating.Continues, Retry: seating.Kind == draw.Retry, Ahead: kind == Ahead}
+	// A sender's request that holds no answer opens a chat, so it has a new question's priority and a bundle of its own.
+	opens := seating.Daily && c.question.Answers == 0
+	s := question.Seating{Daily: seating.Daily, Retry: seating.Kind == draw.Retry, Ahead: kind == Ahead}
+	s.Later = first && (seating.Continues || seating.Daily && !opens)
 	var work *preparation
 	if first {
 		c.seat.named = kind != Free && kind != Ahead
 	}
 	// The round trip that a chat's bundle saves would tell another caller that it had guessed the chat's words.
-	if first && !c.device.kept.isAnothers(turnKey{seating.Tie, c.question.Caller}) {
-		c.seat.recipient = c.device.kept.recipient(seating.Tie, seating.Seat)
-		work = c.device.kept.takePreparation(seating)
+	if first && !c.device.kept.isAnothers(seating.Tie, c.question.Caller) {
+		if work = c.device.kept.takePreparation(seating); !opens {
+			c.seat.recipient = c.device.kept.recipient(seating.Tie, seating.Seat)
+		}
 	}
 	c.continueChat(&s, func(Time) {
 		c.adopt(work, &s)

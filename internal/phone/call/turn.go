@@ -1,8 +1,11 @@
 package call
 
 import (
+	"container/list"
 	"crypto/sha256"
+	"strings"
 	"time"
+	"unicode"
 
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
@@ -11,7 +14,7 @@ import (
 
 // This file gives each chat a secret for its seat, which salts the model's cache and is never stored.
 //
-// Package draw only guesses which chat a request belongs to, and anyone at a shared proxy can give a chat's name.
+// Nothing but their words tells a sender's unnamed chats apart, and anyone at a shared proxy can give a chat's name.
 // So a request gets the secret only if it begins with the chat's last request, byte for byte. It then is the last
 // request itself. The requests under one secret thus form one chain, and none can ask the cache about words that it lacks.
 //
@@ -19,8 +22,12 @@ import (
 // Among users whom nothing tells apart, only the owner has seen a long answer that the model chose by chance. Until a request has repeated
 // one, each request that gets no secret counts as a wrong guess, and no other like it gets the chat's (journal/who-gets-the-secret.md).
 
-// unguessableAnswer is the number of letters from which a sampled answer counts as known to its reader alone.
-const unguessableAnswer = 200
+const (
+	// unguessableAnswer is the number of letters from which a sampled answer counts as known to its reader alone.
+	unguessableAnswer = 200
+	// An answer is compared by its first maxLetters letters, among its first answerBytes.
+	maxLetters, answerBytes = 1024, 64 << 10
+)
 
 type digest = [sha256.Size]byte
 
@@ -41,22 +48,12 @@ type prefix struct {
 	digest digest
 }
 
-// hashPrefixes returns the body's prefixes of the given sizes, in one pass. One that is out of order or too long is left zero.
-func hashPrefixes(body []byte, sizes ...int) []prefix {
-	prefixes, h, done := make([]prefix, len(sizes)), sha256.New(), 0
-	for i, size := range sizes {
-		if size < done || size > len(body) {
-			continue
-		}
-		h.Write(body[done:size])
-		prefixes[i].size, done = size, size
-		h.Sum(prefixes[i].digest[:0])
-	}
-	return prefixes
-}
-
 // A turn is what a Device remembers of a chat's last request. It holds none of the words.
 type turn struct {
+	caller digest
+	tie    draw.TieID
+	place  *list.Element // in turns.byAge, or nil once the turn is forgotten or has been continued
+
 	seat   uint32
 	secret layout.Secret
 	prompt prefix
@@ -73,12 +70,6 @@ type turn struct {
 	guessedNext, guessedOther bool
 }
 
-// A turnKey names a chat as one caller has it.
-type turnKey struct {
-	tie    draw.TieID
-	caller digest
-}
-
 func (t *turn) guessedLike(c Claim) *bool {
 	if c.Answers == t.answers+1 {
 		return &t.guessedNext
@@ -88,7 +79,7 @@ func (t *turn) guessedLike(c Claim) *bool {
 
 // judge reports whether a request that begins with the turn's prompt may have its secret, and whether only the owner can have sent it.
 func (t *turn) judge(c Claim) (continues, private bool) {
-	answer, _ := draw.AnswerDigest(c.LastAnswer)
+	answer, _ := answerDigest(c.LastAnswer)
 	repeats := answer == t.answer
 	private = t.private || repeats && t.unguessable
 	// An opening is the easiest to guess, so its answer must come back however short it is.
@@ -98,9 +89,28 @@ func (t *turn) judge(c Claim) (continues, private bool) {
 // hear notes what the app has had of a turn's answer. The turn may be nil.
 func (t *turn) hear(answer string, sampled bool) {
 	if t != nil {
-		heard, letters := draw.AnswerDigest(answer)
+		heard, letters := answerDigest(answer)
 		t.answer, t.unguessable = heard, sampled && letters >= unguessableAnswer
 	}
+}
+
+// answerDigest is the same for an answer as it came and as an app sends it back whole. An app may trim it, drop its
+// formatting or its reasoning, or cut it inside a character, so only letters and digits count. It also returns how many.
+func answerDigest(answer string) (_ digest, letters int) {
+	answer = answer[:min(len(answer), answerBytes)]
+	if strings.HasPrefix(strings.TrimSpace(answer), "<think>") {
+		_, answer, _ = strings.Cut(answer, "</think>")
+	}
+	var text []rune
+	for _, r := range answer {
+		if len(text) == maxLetters {
+			break
+		}
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			text = append(text, r)
+		}
+	}
+	return sha256.Sum256([]byte(string(text))), len(text)
 }
 
 // continueChat gives the question its chat's secret for the present seat, or a new one, and says in s how the body is divided.
@@ -110,28 +120,22 @@ func (c *Call) continueChat(s *question.Seating, then step) {
 		c.enqueue(then)
 		return
 	}
-	kept, key := &c.device.kept, turnKey{seating.Tie, q.Caller}
-	last, next := kept.turns[key], &turn{seat: seating.Seat, answers: q.Answers}
-	var before turn
-	if last != nil && last.seat == next.seat {
-		before = *last
-	}
-	var own []prefix
-	c.enqueue(Compute(func() {
-		own = hashPrefixes(q.Request.Body[:q.Prompt], before.prompt.size, q.Prompt)
-	}), step(func(now Time) {
-		next.secret, next.prompt, next.at = layout.NewSecret(), own[1], now.Wall
+	turns, next := &c.device.kept.turns, &turn{caller: q.Caller, tie: seating.Tie, seat: seating.Seat, answers: q.Answers}
+	candidates := turns.at(q.Caller, seating)
+	var last *turn
+	c.enqueue(Compute(func() { last, next.prompt = bestOf(candidates, q) }), step(func(now Time) {
+		next.secret, next.at = layout.NewSecret(), now.Wall
 		continues := false
-		// Another request may have become the chat's last meanwhile.
-		if own[0] == before.prompt && kept.turns[key] == last {
+		if last != nil && last.place != nil { // Another request may have continued it meanwhile.
 			continues, next.private = last.judge(q.Claim)
 		}
 		if continues {
-			next.secret, next.history = before.secret, before.history.alive(now)
+			next.secret, next.history = last.secret, last.history.alive(now)
+			turns.forget(last)
 		} else {
-			kept.noteGuess(q.Claim)
+			turns.noteGuess(q.Claim)
 		}
-		kept.keepTurn(now, key, next)
+		turns.add(now, next, seating.Daily)
 		c.seat.turn, q.Request.Chat = next, next.secret
 		if q.Prompt >= minHistory {
 			q.Request.Keep = q.Prompt

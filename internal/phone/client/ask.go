@@ -30,6 +30,9 @@ const (
 // ErrTooLarge refuses a question that is over MaxQuestion.
 var ErrTooLarge = call.Wrap(call.TooLarge, errors.New("the question is over the limit"))
 
+var errUnnamed = call.Errorf(call.Rejected,
+	`this app's configuration has "require_chat_names", and the request names no chat: give it a Blindlot-Chat header, or use WithChat`)
+
 // A Question is what an app asks.
 type Question struct {
 	Body []byte
@@ -127,10 +130,13 @@ func (q Question) clean() (call.Question, error) {
 
 // describeChat fills in what the draw and the chat's secret go by.
 func describeChat(request *chat.Request, c *call.Question) {
-	var turns []draw.Turn
-	for _, turn := range request.Turns() {
-		turns = append(turns, draw.Turn{User: turn.User, Text: turn.Text, Replied: turn.Followed, Answer: turn.Answer, Unprompted: turn.Unprompted})
-		if turn.Followed {
+	var users [][]byte
+	turns := request.Turns()
+	for _, turn := range turns {
+		if !turn.Unprompted || len(turns) == 1 {
+			users = append(users, turn.User)
+		}
+		if c.Said = turn.Answer; turn.Followed {
 			c.LastAnswer = turn.Answer
 		}
 	}
@@ -139,9 +145,7 @@ func describeChat(request *chat.Request, c *call.Question) {
 			c.Answers++
 		}
 	}
-	if c.Chat = len(turns) > 0; c.Chat {
-		c.Content, c.Said, c.Sampled = draw.Chat(turns, request.Setting(), request.System()), turns[len(turns)-1].Answer, request.Sampled()
-	}
+	c.Chat, c.Content, c.Sampled = true, draw.Chat(users, request.Setting()), request.Sampled()
 }
 
 // An asking is a run for an answer, from the app's call until its end is recorded.
@@ -149,6 +153,7 @@ type asking struct {
 	*run
 	question call.Question
 	cancel   context.CancelFunc
+	leave    func()        // gives up its place at its sender's gate. It may be called twice
 	over     chan struct{} // closes when end returns
 	// reopen gives the question its seat back. It is nil unless the question is on record as answered.
 	reopen func(draw.Ending)
@@ -163,7 +168,14 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	case ctx.Err() != nil:
 		return nil, call.Explain(call.Wrap(call.Unavailable, ctx.Err()), ctx.Err())
 	}
+	if q.Chat && q.ChatName == "" && c.config.requireChatNames {
+		return nil, errUnnamed
+	}
 	cleaned, err := q.clean()
+	if err != nil {
+		return nil, err
+	}
+	leave, err := c.gates.enter(ctx, cleaned)
 	if err != nil {
 		return nil, err
 	}
@@ -175,9 +187,9 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	spec.Deadline, _ = ctx.Deadline()
 	ctx, cancel := context.WithCancel(ctx)
 
-	a := &asking{run: c.newRun(ctx), question: cleaned, cancel: cancel, over: make(chan struct{})}
-	a.wanted, a.forAnswer = true, true
-	heard := c.askings.heard(cleaned.Content)
+	a := &asking{run: c.newRun(ctx), question: cleaned, cancel: cancel, leave: leave, over: make(chan struct{})}
+	a.wanted, a.forAnswer, a.content = true, true, &a.question.Content
+	heard := c.askings.heard(cleaned)
 	c.askings.Store(a, nil)
 	var claim *call.Update
 	c.with(func(now call.Time) { a.call, claim = c.device.Ask(now, a.run, spec, cleaned, heard) })

@@ -14,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -45,6 +46,7 @@ type Client struct {
 
 	network  network
 	askings  openQuestions
+	gates    gates
 	evidence evidenceReview
 
 	refillersMu sync.Mutex
@@ -224,12 +226,12 @@ func (c *Client) pinned(ctx context.Context, work func(context.Context) error) e
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	var until time.Time
-	err := c.change(ctx, func(now call.Time, st *device.State) { until = c.device.Await(now, &st.Draws, callLimit) })
+	err := c.change(ctx, nil, func(now call.Time, st *device.State) { until = c.device.Await(now, &st.Draws, callLimit) })
 	if err != nil {
 		return call.Explain(call.StorageError(err), ctx.Err())
 	}
 	err = work(ctx)
-	pinErr := c.record(ctx, func(_ call.Time, st *device.State) { st.Draws.EndWait(until) })
+	pinErr := c.record(ctx, nil, func(_ call.Time, st *device.State) { st.Draws.EndWait(until) })
 	switch {
 	case err != nil:
 		return call.Explain(err, ctx.Err())
@@ -245,12 +247,12 @@ const recordGrace = 100 * time.Millisecond
 
 // record stores how a call ended, which must be tried even if ctx has ended too. It then soon stops waiting,
 // so change may run after record has returned.
-func (c *Client) record(ctx context.Context, change func(call.Time, *device.State)) error {
+func (c *Client) record(ctx context.Context, question *draw.Content, change func(call.Time, *device.State)) error {
 	done := make(chan error, 1)
 	c.inBackground(func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), call.FarewellLimit)
 		defer cancel()
-		done <- c.change(ctx, change)
+		done <- c.change(ctx, question, change)
 	})
 	select {
 	case err := <-done:
@@ -273,8 +275,8 @@ func (c *Client) with(use func(now call.Time)) {
 }
 
 // change is with, inside an update of the stored state.
-func (c *Client) change(ctx context.Context, use func(call.Time, *device.State)) error {
-	return device.Update(ctx, c.opts.Storage, func(st *device.State) error {
+func (c *Client) change(ctx context.Context, question *draw.Content, use func(call.Time, *device.State)) error {
+	return device.UpdateFor(ctx, c.opts.Storage, question, func(st *device.State) error {
 		c.with(func(now call.Time) { use(now, st) })
 		return nil
 	})

@@ -25,6 +25,8 @@ type Config struct {
 	regions  []string              // that the app allows, best first, or nil for any
 	linger   time.Duration         // for apps that sleep; off by default, since a lost phone then holds a slot. See journal/sleep.md
 	tlsRoots func() *x509.CertPool // root's, parsed once
+	// requireChatNames refuses a chat request that would go to its sender's seat for the day.
+	requireChatNames bool
 }
 
 // LoadConfig reads a device.json.
@@ -47,6 +49,7 @@ func parseConfig(name string, data []byte) (*Config, error) {
 		AccountToken string          `json:"account_token"`
 		Regions      []string        `json:"regions"`
 		Linger       strict.Duration `json:"linger"`
+		RequireNames bool            `json:"require_chat_names"`
 	}
 	if err := strict.Decode(name, data, &file); err != nil {
 		return nil, call.Wrap(call.InvalidConfig, err)
@@ -63,7 +66,7 @@ func parseConfig(name string, data []byte) (*Config, error) {
 	if linger > timing.MaxLinger {
 		return nil, call.Errorf(call.InvalidConfig, `%s: key "linger": must be at most %v`, name, timing.MaxLinger)
 	}
-	return &Config{&file.Root, file.AccountToken, file.Regions, linger, sync.OnceValue(file.CertPool)}, nil
+	return &Config{&file.Root, file.AccountToken, file.Regions, linger, sync.OnceValue(file.CertPool), file.RequireNames}, nil
 }
 
 // NewTransport returns a transport for an app that must change how the client dials. It sends nothing that tells

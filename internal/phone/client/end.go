@@ -17,6 +17,7 @@ import (
 // end records how a question ended, and returns the error for the app. e has all but the failure.
 func (a *asking) end(cause error, e call.Ending) error {
 	defer close(a.over)
+	defer a.leave()
 	defer a.client.askings.Delete(a)
 	defer a.with(a.call.Close)
 	defer a.cancel()
@@ -56,7 +57,7 @@ func (a *asking) end(cause error, e call.Ending) error {
 func (c *Client) recordEnd(ctx context.Context, record call.Record, unused []device.Token) draw.Alarm {
 	var alarm atomic.Pointer[draw.Alarm]
 	alarm.Store(new(draw.Alarm))
-	_ = c.record(ctx, func(now call.Time, st *device.State) {
+	_ = c.record(ctx, record.Content, func(now call.Time, st *device.State) {
 		record.Apply(now, st)
 		wallet.Put(&st.Wallet, unused...)
 		alarm.Store(new(record.Alarm(st)))

@@ -4,15 +4,13 @@ import (
 	"sync"
 
 	"larchmere.example/blindlot/internal/phone/call"
-	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 // A hearing follows what the app has read of one stream. It is safe for concurrent use.
 type hearing struct {
-	seating draw.Seating
-	said    string // what the assistant had already said to the turn
-	chat    bool
+	said string // what the assistant had already said to the turn
+	chat bool
 
 	mu         sync.Mutex
 	transcript *chat.Transcript // nil for a plain question
@@ -64,11 +62,12 @@ func (o *openQuestions) awaitCanceled() {
 }
 
 // heard returns what the app has read of each open answer that a request may be going on from.
-func (o *openQuestions) heard(c draw.Content) []call.Heard {
+func (o *openQuestions) heard(q call.Question) []call.Heard {
 	var found []call.Heard
-	for _, value := range o.Range {
-		if h, begun := value.(*hearing); begun && c.Follows(h.seating) {
-			found = append(found, call.Heard{Seating: h.seating, Text: h.said + h.text()})
+	for key, value := range o.Range {
+		a := key.(*asking)
+		if h, begun := value.(*hearing); begun && a.question.Caller == q.Caller && a.question.Answers < q.Answers {
+			found = append(found, call.Heard{Call: a.call, Text: h.said + h.text()})
 		}
 	}
 	return found

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -59,11 +60,15 @@ func (c *Client) takeNextDraft() (*Question, bool) {
 func (c *Client) prepareOnce(ctx context.Context, draft *Question) {
 	ctx, cancel := context.WithTimeout(ctx, timing.PreparedHold)
 	defer cancel()
-	st, err := device.Read(ctx, c.opts.Storage)
+	model, cleaned := cleanDraft(draft)
+	var content *draw.Content
+	if cleaned != nil {
+		content = &cleaned.Content
+	}
+	st, err := device.ReadFor(ctx, c.opts.Storage, content)
 	if err != nil {
 		return
 	}
-	model, cleaned := cleanDraft(draft)
 	for _, plan := range askDevice(c, func(now call.Time) []call.Plan { return c.device.Plans(now, st, model, cleaned) }) {
 		if ctx.Err() == nil {
 			c.runPreparation(ctx, plan)

@@ -30,7 +30,7 @@ func (c *Client) refiller(home pool.Tag) *wallet.Refiller {
 // nextRefiller returns that of the region in which a model's next new chat is likely to be drawn, and the state that says so.
 func (c *Client) nextRefiller(ctx context.Context, model string) (_ *wallet.Refiller, state *device.State, err error) {
 	var home pool.Tag
-	err = c.change(ctx, func(now call.Time, st *device.State) { home, state = c.device.Region(now, st, model).Home, st })
+	err = c.change(ctx, nil, func(now call.Time, st *device.State) { home, state = c.device.Region(now, st, model).Home, st })
 	return c.refiller(home), state, err
 }
 
@@ -54,6 +54,6 @@ func (r *run) probe(p call.Probe) {
 			return
 		}
 		result := c.fetchAside(ctx, toGateway, func(context.Context, *call.Offer) {}).do(ctx)
-		_ = c.change(ctx, func(now call.Time, st *device.State) { c.device.Regain(now, st, p.Region, result) }) // or the next probe does it
+		_ = c.change(ctx, nil, func(now call.Time, st *device.State) { c.device.Regain(now, st, p.Region, result) }) // or the next probe does it
 	}))
 }

@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -18,7 +19,9 @@ type run struct {
 	client *Client
 	ctx    context.Context
 	call   *call.Call
-	began  time.Time
+	// content is that of the call's question, or nil if it has none.
+	content *draw.Content
+	began   time.Time
 	// inStorage is how long its updates have taken.
 	inStorage time.Duration
 
@@ -167,7 +170,7 @@ func (r *run) update(u *call.Update) error {
 	var spare *taken
 	ctx, cancel := r.storageContext()
 	defer cancel()
-	err := device.Update(ctx, c.opts.Storage, func(st *device.State) (err error) {
+	err := device.UpdateFor(ctx, c.opts.Storage, r.content, func(st *device.State) (err error) {
 		c.recallLead()
 		var verified *view.Verified
 		r.with(func(now call.Time) { verified, err = u.Apply(now, st) })

@@ -50,6 +50,7 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 	a.stream = s
 	go func() {
 		s.outcome = a.pursue()
+		a.leave()
 		s.pieces.close()
 		close(s.stopped)
 	}()
@@ -78,11 +79,9 @@ func (s *Stream) pass(content []byte) {
 func (s *Stream) start() {
 	a := s.asking
 	head, _ := a.call.Response()
-	destination := a.call.Destination()
-	s.Details = newDetails(destination)
+	s.Details = newDetails(a.call.Destination())
 	s.Status = head.Status
 	s.ContentType = head.Header.Get("content-type")
-	s.hearing.seating = destination.Seating
 	s.hearing.said = a.question.Said
 	s.hearing.chat = a.question.Chat
 	if a.question.AnyStatus {

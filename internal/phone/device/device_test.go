@@ -31,10 +31,10 @@ func sampleOfVersion1() *State {
 			PoolState: draw.PoolState{
 				Held:  &draw.Held{Pick: draw.Pick{Seat: 5, Live: 20}, At: at, Pinned: true},
 				Alarm: draw.Alarm{Run: 3, Score: 6, Doublings: 1, LastDraw: at},
+				Debt:  draw.MaxBudget - 70,
 			},
-			Ties: []draw.Tie{{
-				ID: 1, Pick: draw.Pick{Seat: 6, Live: 19}, Drawn: at, Used: at,
-				Questions: []draw.Question{{Digest: draw.Digest{7}, Expiry: at, Failed: true, Counted: true}},
+			Ties: []*draw.Tie{{
+				ID: 1, Key: draw.Digest{7}, Pick: draw.Pick{Seat: 6, Live: 19}, Drawn: at, Used: at, Expiry: at, Failed: true, Counted: true,
 			}},
 			LastTie: 1,
 			Clock:   at,
@@ -49,11 +49,8 @@ func sampleOfVersion2() *State {
 	s.Overloaded = at.Add(2 * time.Second)
 	s.Draws.Budget = -70
 	s.Draws.Aside = 1
-	tie := &s.Draws.Ties[0]
-	tie.Release = [32]byte{8}
-	tie.BarredSince = at.Add(3 * time.Second)
-	tie.Marks = []draw.Mark{{9}, {10}}
-	tie.Questions[0].Started = at.Add(4 * time.Second)
+	s.Draws.Debt = draw.MaxBudget + 70 - draw.Unit
+	s.Draws.Ties = nil // The record's one tie is an unnamed chat's, as in versions 3 and 4.
 	s.Wallet.Tokens = append(s.Wallet.Tokens, Token{Epoch: 5, Bytes: []byte("tomorrow's"), Reserved: true})
 	return s
 }
@@ -61,16 +58,7 @@ func sampleOfVersion2() *State {
 func sampleOfVersion3() *State {
 	s := sampleOfVersion2()
 	s.Stamp = 12
-	s.Draws.Greetings = []draw.Mark{{16}}
 	s.Draws.Waits = []time.Time{at.Add(5 * time.Second)}
-	tie := &s.Draws.Ties[0]
-	tie.Moves = 3
-	tie.Continued = true
-	tie.Last, tie.Answer = draw.Mark{13}, draw.Mark{14}
-	q := &tie.Questions[0]
-	q.Settled = true
-	q.Setting = draw.Mark{15}
-	q.Shown = true
 	return s
 }
 
@@ -79,24 +67,23 @@ func sampleOfVersion4() *State {
 	s.Wallet.Tokens[0].Doubted = true
 	s.Draws.Excess = draw.Excess{Sum: 17, Draws: at.Add(7 * time.Second), Follows: at.Add(8 * time.Second)}
 	s.Draws.Held.Toll = -18
-	s.Draws.Ties[0].Asked = draw.Mark{19}
-	s.Draws.Ties[0].Questions[0].Second = true
 	return s
 }
 
 func sample() *State {
 	s := sampleOfVersion4()
-	tie := &s.Draws.Ties[0]
-	tie.Kin = 22
-	tie.Name = draw.Digest{20}
-	tie.Sharing = draw.Sharing{Group: 21, Displaced: true, Retried: true}
-	tie.Questions[0].Replaced = true
+	request := draw.Tie{Pick: draw.Pick{Seat: 6, Live: 19, Release: [32]byte{8}}, Moves: 3, Drawn: at, Used: at, BarredSince: at.Add(3 * time.Second)}
+	chat := request
+	request.ID, request.Key, request.Started, request.Expiry = 2, draw.Digest{7}, at.Add(4*time.Second), at
+	request.Failed, request.Counted, request.Claimed = true, true, true
+	chat.ID, chat.Of, chat.Key, chat.Request, chat.Asked, chat.Continued, chat.Displaced = 1, draw.OfChat, draw.Digest{20}, 2, draw.Digest{7}, true, true
+	s.Draws.Ties, s.Draws.LastTie = []*draw.Tie{&request, &chat}, 2
 	return s
 }
 
 func sampleWithPools() *State {
 	s := sample()
-	s.Draws.Ties[0].Pool = 21
+	s.Draws.Ties[0].Pool, s.Draws.Ties[1].Pool, s.Draws.Debt = 21, 21, 0
 	*s.Draws.In(23) = draw.PoolState{
 		Excess: draw.Excess{Sum: 24, Draws: at},
 		Held:   &draw.Held{Pick: draw.Pick{Seat: 25, Live: 26, Pool: 23}, Toll: 27, At: at},
@@ -122,13 +109,13 @@ func sampleWithDebts() *State {
 
 func sampleWithSenders() *State {
 	s := sample()
-	s.Draws.Ties[0].Sender, s.Draws.Ties[0].Questions[0].Sender = draw.Mark{32}, draw.Mark{33}
+	s.Draws.Ties[0].Sender, s.Draws.Ties[1].Sender = draw.Mark{33}, draw.Mark{33}
 	return s
 }
 
 func sampleOfVersion6() *State {
 	s := sampleWithDebts()
-	s.Draws.Ties[0].FailingSince = at.Add(9 * time.Second)
+	s.Draws.Ties[0].FailingSince, s.Draws.Ties[1].FailingSince = at.Add(9*time.Second), at.Add(9*time.Second)
 	return s
 }
 
@@ -138,12 +125,32 @@ func sampleOfVersion7() *State {
 	return s
 }
 
+func sampleOfVersion8() *State {
+	s := sampleOfVersion7()
+	s.Lost = []Loss{{"eu", at}}
+	s.Draws.Shelved, s.Draws.Ties[1].Shelved, s.Draws.Ties[1].Owed, s.Draws.Ties[1].Sender = true, true, true, draw.Mark{33}
+	daily := draw.Pick{Seat: 34, Live: 35, Daily: true}
+	s.Draws.Ties = append(s.Draws.Ties, &draw.Tie{ID: 36, Of: draw.OfSender, Key: draw.Digest{37}, Pick: daily, Drawn: at, Used: at, Rostered: at.Add(time.Hour)})
+	*s.Draws.In(daily.Account()) = draw.PoolState{Excess: draw.Excess{Sum: 38}, Debt: 39}
+	return s
+}
+
+func TestVersion8OfAPageStillOpens(t *testing.T) {
+	data, err := os.ReadFile(filepath.Join("testdata", "page-v8"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := parsePage(data); err != nil || !reflect.DeepEqual(got, sampleOfVersion8().Draws.Ties) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func TestEveryVersionStillOpens(t *testing.T) {
 	for name, want := range map[string]*State{
 		"state-v1": sampleOfVersion1(), "state-v2": sampleOfVersion2(), "state-v3": sampleOfVersion3(),
 		"state-v4": sampleOfVersion4(), "state-v5": sample(), "state-v5-pools": sampleWithPools(), "state-v5-regions": sampleWithLoss(),
 		"state-v5-debts": sampleWithDebts(), "state-v5-senders": sampleWithSenders(), "state-v6": sampleOfVersion6(),
-		"state-v7": sampleOfVersion7(),
+		"state-v7": sampleOfVersion7(), "state-v8": sampleOfVersion8(),
 	} {
 		data, err := os.ReadFile(filepath.Join("testdata", name))
 		if err != nil {
@@ -161,7 +168,12 @@ func sealed(body []byte) []byte {
 }
 
 func FuzzParse(f *testing.F) {
-	for _, data := range [][]byte{sample().Marshal(), sampleWithPools().Marshal(), sampleWithLoss().Marshal(), sampleWithDebts().Marshal()} {
+	for _, data := range [][]byte{sample().Marshal(), sampleWithPools().Marshal(), sampleWithLoss().Marshal(), sampleOfVersion8().Marshal()} {
+		f.Add(data[:len(data)-crc32.Size])
+	}
+	earlier, _ := filepath.Glob("testdata/state-v*")
+	for _, name := range earlier {
+		data, _ := os.ReadFile(name)
 		f.Add(data[:len(data)-crc32.Size])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -46,7 +46,11 @@ func (d *Dir) sweep() error {
 	if locked, err := d.lock.TryLock(); !locked {
 		return err
 	}
-	return errors.Join(durable.Sweep(d.path, StateRecord, installedRecord, stampRecord, EvidenceRecord, clockRecord, refillsRecord, batchRecord), d.lock.Unlock())
+	return errors.Join(d.removeHalfWritten(), d.lock.Unlock())
+}
+
+func (d *Dir) removeHalfWritten() error {
+	return durable.Sweep(d.path, StateRecord, installedRecord, stampRecord, EvidenceRecord, clockRecord, refillsRecord, batchRecord, pagePrefix+"*")
 }
 
 // Lock implements Storage.

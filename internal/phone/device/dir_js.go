@@ -59,9 +59,7 @@ func (d *lockedDir) Lock() (err error) {
 	if err := d.locker.Lock(); err != nil {
 		return err
 	}
-	d.swept.Do(func() {
-		err = durable.Sweep(d.path, StateRecord, installedRecord, stampRecord, EvidenceRecord, clockRecord, refillsRecord, batchRecord)
-	})
+	d.swept.Do(func() { err = d.removeHalfWritten() })
 	if err != nil {
 		return errors.Join(err, d.locker.Unlock())
 	}

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -9,20 +10,92 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-// readVersion1 reads the first release's record. That knew no chats and no seat's release,
-// and held only tokens of keys that had been in force.
-func readVersion1(in *cryptobyte.String, s *State) bool {
-	d := &s.Draws
-	var budget uint8
-	ok := in.CopyBytes(d.Key[:]) && readTrust(in, &s.Trust) && in.ReadUint8(&budget) && budget <= draw.MaxBudget &&
-		readTime(in, &d.Clock) && readAlarm(in, &d.Alarm) && readHeld(in, &d.Held, readPick1) &&
-		readList(in, &d.Ties, readQuestion1) && in.ReadUint16(&s.Wallet.Used) && readList(in, &s.Wallet.Tokens, readToken1)
-	d.Budget = int(budget)
-	for i := range d.Ties {
+// This file reads the states of versions 1 to 7. There one tie held a chat together with its unanswered requests,
+// and marks of an unnamed chat's words. Those chats are dropped, so one that is open meets its sender's seat next.
+
+type earlierTie struct {
+	draw.Tie // its Key is the chat's name, or zero
+	marks    []draw.Mark
+	requests []earlierRequest
+}
+
+type earlierRequest struct {
+	draw.Tie // with only what is the request's own
+	settled  bool
+}
+
+// An earlier is a state that is being read. Each of its methods reads one stretch of the record.
+type earlier struct {
+	*State
+	in   *cryptobyte.String
+	ties []earlierTie
+}
+
+func readEarlier(in *cryptobyte.String, s *State, stored byte) (ok bool) {
+	e := &earlier{State: s, in: in}
+	switch stored {
+	case 1:
+		ok = e.version1()
+	case 2:
+		ok = e.version2()
+	case 3: // The byte counted the failures that servers blamed on their load.
+		ok = e.version2() && in.ReadUint64(&s.Stamp) && in.Skip(1) && e.waits() && e.eachTie(readTie3)
+	case 4:
+		ok = e.version2() && e.waits() && e.eachTie(readTie3) && e.excess() && e.eachTie(skipTie4)
+	default:
+		ok = e.version2() && (stored < 7 || in.ReadUint32(&s.Wallet.Batches)) && (stored < 6 || e.eachTie(readTie6)) &&
+			e.waits() && e.excess() && e.eachTie(readTie5) && e.pools()
+	}
+	for _, tie := range e.ties {
+		e.migrate(tie)
+	}
+	if d := &s.Draws; len(d.Others) == 0 {
+		d.Debt = uint16(draw.MaxBudget - d.Funds()) // It was counted only once a second pool was in use.
+	}
+	return ok
+}
+
+// migrate adds the ties that take an earlier one's place: one for its chat if that is named, and one for each request.
+func (e *earlier) migrate(old earlierTie) {
+	d, chat := &e.Draws, old.Tie
+	named := chat.Key != draw.Digest{}
+	if !named && len(old.marks) > 0 {
+		return
+	}
+	for _, r := range old.requests {
 		d.LastTie++
-		d.Ties[i].ID = d.LastTie
-		d.Ties[i].Drawn = d.Clock
-		d.Ties[i].Used = d.Clock
+		request := r.Tie
+		request.ID, request.Pick, request.Moves, request.Claimed = d.LastTie, chat.Pick, chat.Moves, named
+		request.Drawn, request.Used, request.BarredSince, request.FailingSince = chat.Drawn, chat.Used, chat.BarredSince, chat.FailingSince
+		d.Ties = append(d.Ties, &request)
+		chat.Request, chat.Asked, chat.Sender, chat.Owed = request.ID, request.Key, request.Sender, chat.Owed || !r.settled
+	}
+	if named {
+		chat.Of = draw.OfChat
+		d.Ties = append(d.Ties, &chat)
+	}
+}
+
+func (e *earlier) eachTie(read func(*cryptobyte.String, *earlierTie) bool) bool {
+	for i := range e.ties {
+		if !read(e.in, &e.ties[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// version1 reads the first release's record. That knew no chats and no seat's release,
+// and held only tokens of keys that had been in force.
+func (e *earlier) version1() bool {
+	in, d := e.in, &e.Draws
+	var budget uint8
+	ok := in.CopyBytes(d.Key[:]) && readTrust(in, &e.Trust) && in.ReadUint8(&budget) && budget <= draw.MaxBudget &&
+		readTime(in, &d.Clock) && readAlarm(in, &d.Alarm) && readHeld(in, &d.Held, readPick1) &&
+		readList(in, &e.ties, readTie1) && in.ReadUint16(&e.Wallet.Used) && readList(in, &e.Wallet.Tokens, readToken1)
+	d.Budget = int(budget)
+	for i := range e.ties {
+		e.ties[i].Drawn, e.ties[i].Used = d.Clock, d.Clock
 	}
 	return ok
 }
@@ -31,178 +104,88 @@ func readPick1(in *cryptobyte.String, p *draw.Pick) bool {
 	return in.ReadUint32(&p.Seat) && in.ReadUint32(&p.Live)
 }
 
-// readQuestion1 makes a tie of one question. If that was in flight, it failed when the app was updated.
-func readQuestion1(in *cryptobyte.String, t *draw.Tie) bool {
-	q := draw.Question{Failed: true}
-	var inFlight bool
-	ok := in.CopyBytes(q.Digest[:]) && readPick1(in, &t.Pick) && readTime(in, &q.Expiry) &&
-		readFlags(in, &inFlight) && readFlags(in, &q.Counted)
-	t.Questions = []draw.Question{q}
-	return ok
+// readTie1 reads a tie of one request. If that was in flight, it failed when the app was updated.
+func readTie1(in *cryptobyte.String, t *earlierTie) bool {
+	t.requests = []earlierRequest{{Tie: draw.Tie{Failed: true}}}
+	r := &t.requests[0]
+	return in.CopyBytes(r.Key[:]) && readPick1(in, &t.Pick) && readTime(in, &r.Expiry) && readFlags(in, new(bool)) && readFlags(in, &r.Counted)
 }
 
 func readToken1(in *cryptobyte.String, t *Token) bool {
 	return in.ReadUint32(&t.Epoch) && codec.ReadBlob(in, &t.Bytes)
 }
 
-// readVersion3 skips a count of the failures that servers blamed on their load.
-func readVersion3(in *cryptobyte.String, s *State) bool {
-	return readVersion2(in, s) && in.ReadUint64(&s.Stamp) && in.Skip(1) && readChats(in, s)
+// version2 reads the fields with which every record up to version 7 begins.
+func (e *earlier) version2() bool {
+	in, d := e.in, &e.Draws
+	return readTrust(in, &e.Trust) && readTime(in, &e.Trust.Fetched) && readTime(in, &e.Overloaded) &&
+		readBudget(in, d) && readAlarm(in, &d.Alarm) && readHeld(in, &d.Held, readPick) &&
+		in.ReadUint64((*uint64)(&d.LastTie)) && readList(in, &e.ties, readTie2) && readTokens(in, &e.Wallet)
 }
 
-func readChats(in *cryptobyte.String, s *State) bool {
-	ok := readList(in, &s.Draws.Waits, readTime) && readList(in, &s.Draws.Greetings, readMark)
-	for i := range s.Draws.Ties {
-		ok = ok && readTie3(in, &s.Draws.Ties[i])
+func readTie2(in *cryptobyte.String, t *earlierTie) bool {
+	return in.ReadUint64((*uint64)(&t.ID)) && readPick(in, &t.Pick) &&
+		readTime(in, &t.Drawn) && readTime(in, &t.Used) && readTime(in, &t.BarredSince) && readList(in, &t.marks, readMark) &&
+		readList(in, &t.requests, func(in *cryptobyte.String, r *earlierRequest) bool {
+			return in.CopyBytes(r.Key[:]) && readTime(in, &r.Started) && readTime(in, &r.Expiry) && readFlags(in, &r.Failed) && readFlags(in, &r.Counted)
+		})
+}
+
+// waits reads the waits, and skips the marks of greetings that follow them.
+func (e *earlier) waits() bool {
+	return readList(e.in, &e.Draws.Waits, readTime) && readList(e.in, new([]draw.Mark), readMark)
+}
+
+func (e *earlier) excess() bool {
+	return e.in.ReadUint64(&e.Stamp) && readExcess(e.in, &e.Draws.PoolState)
+}
+
+const markSize = len(draw.Mark{})
+
+// readTie3 skips two marks of the chat's words, and of each request a mark, and a count and a time of its failures.
+func readTie3(in *cryptobyte.String, t *earlierTie) bool {
+	ok := in.ReadUint8(&t.Moves) && readFlags(in, &t.Continued) && in.Skip(2*markSize)
+	for i := range t.requests {
+		r := &t.requests[i]
+		ok = ok && readFlags(in, &r.settled) && in.Skip(markSize+1) && readTime(in, new(time.Time))
 	}
 	return ok
 }
 
-// readTie3 keeps, of a count of a question's failures in different settings and the time of the last, only that a seat was shown it.
-func readTie3(in *cryptobyte.String, t *draw.Tie) bool {
-	ok := in.ReadUint8(&t.Moves) && readFlags(in, &t.Continued) && in.CopyBytes(t.Last[:]) && in.CopyBytes(t.Answer[:])
-	for i := range t.Questions {
-		q := &t.Questions[i]
-		var settings uint8
-		ok = ok && readFlags(in, &q.Settled) && in.CopyBytes(q.Setting[:]) && in.ReadUint8(&settings) && readTime(in, new(time.Time))
-		q.Shown = settings > 0
+// skipTie4 skips one more mark, and a flag of each request.
+func skipTie4(in *cryptobyte.String, t *earlierTie) bool { return in.Skip(markSize + len(t.requests)) }
+
+// readTie5 skips the IDs of two groups of ties, the marks of words, and the flags that served only unnamed chats.
+func readTie5(in *cryptobyte.String, t *earlierTie) bool {
+	var unused bool
+	ok := in.CopyBytes(t.Key[:]) && in.Skip(2*8) && in.ReadUint8(&t.Moves) &&
+		readSender(in, &t.Sender, &t.Continued, &t.Displaced, &unused) && in.Skip(3*markSize)
+	for i := range t.requests {
+		r := &t.requests[i]
+		ok = ok && in.Skip(markSize) && readSender(in, &r.Sender, &r.settled, &unused, &unused, &unused)
 	}
 	return ok
 }
 
-func readVersion4(in *cryptobyte.String, s *State) bool {
-	d := &s.Draws
-	ok := readVersion2(in, s) && readChats(in, s) && in.ReadUint64(&s.Stamp) && readExcess(in, &d.PoolState)
-	for i := range d.Ties {
-		tie := &d.Ties[i]
-		ok = ok && readMark(in, &tie.Asked)
-		for j := range tie.Questions {
-			ok = ok && readFlags(in, &tie.Questions[j].Second)
-		}
-	}
-	return ok
-}
-
-func readExcess(in *cryptobyte.String, d *draw.PoolState) bool {
-	ok := in.ReadUint32(&d.Excess.Sum) && readTime(in, &d.Excess.Draws) && readTime(in, &d.Excess.Follows)
-	if d.Held != nil {
-		var cost uint32
-		ok = ok && in.ReadUint32(&cost)
-		d.Held.Toll = draw.Toll(cost)
-	}
-	return ok
-}
-
-// addVersion6 writes the fields that follow those of version 2. Version 5 lacks only each tie's FailingSince.
-func addVersion6(b *cryptobyte.Builder, s *State) {
-	d := &s.Draws
-	for i := range d.Ties {
-		addTime(b, d.Ties[i].FailingSince)
-	}
-	addList(b, d.Waits, func(b *cryptobyte.Builder, t *time.Time) { addTime(b, *t) })
-	addList(b, d.Greetings, addMark)
-	b.AddUint64(s.Stamp)
-	addExcess(b, &d.PoolState)
-	for i := range d.Ties {
-		addTie5(b, &d.Ties[i])
-	}
-	addPools(b, d, s.Lost)
-}
-
-func addExcess(b *cryptobyte.Builder, p *draw.PoolState) {
-	b.AddUint32(p.Excess.Sum)
-	addTime(b, p.Excess.Draws)
-	addTime(b, p.Excess.Follows)
-	if p.Held != nil {
-		b.AddUint32(uint32(p.Held.Toll))
-	}
-}
-
-func readVersion7(in *cryptobyte.String, s *State) bool {
-	return readVersion2(in, s) && in.ReadUint32(&s.Wallet.Batches) && readFields6(in, s)
-}
-
-func readVersion6(in *cryptobyte.String, s *State) bool {
-	return readVersion2(in, s) && readFields6(in, s)
-}
-
-func readFields6(in *cryptobyte.String, s *State) bool {
-	ok := true
-	for i := range s.Draws.Ties {
-		ok = ok && readTime(in, &s.Draws.Ties[i].FailingSince)
-	}
-	return ok && readFields5(in, s)
-}
-
-func readVersion5(in *cryptobyte.String, s *State) bool {
-	return readVersion2(in, s) && readFields5(in, s)
-}
-
-func readFields5(in *cryptobyte.String, s *State) bool {
-	d := &s.Draws
-	ok := readList(in, &d.Waits, readTime) && readList(in, &d.Greetings, readMark) &&
-		in.ReadUint64(&s.Stamp) && readExcess(in, &d.PoolState)
-	for i := range d.Ties {
-		ok = ok && readTie5(in, &d.Ties[i])
-	}
-	return ok && readPools(in, d, &s.Lost)
-}
-
-func addTie5(b *cryptobyte.Builder, t *draw.Tie) {
-	b.AddBytes(t.Name[:])
-	b.AddUint64(uint64(t.Group))
-	b.AddUint64(uint64(t.Kin))
-	b.AddUint8(t.Moves)
-	addSender(b, t.Sender, t.Continued, t.Displaced, t.Retried)
-	b.AddBytes(t.Last[:])
-	b.AddBytes(t.Answer[:])
-	b.AddBytes(t.Asked[:])
-	for i := range t.Questions {
-		q := &t.Questions[i]
-		b.AddBytes(q.Setting[:])
-		addSender(b, q.Sender, q.Settled, q.Second, q.Shown, q.Replaced)
-	}
-}
-
-func readTie5(in *cryptobyte.String, t *draw.Tie) bool {
-	ok := in.CopyBytes(t.Name[:]) && in.ReadUint64((*uint64)(&t.Group)) && in.ReadUint64((*uint64)(&t.Kin)) && in.ReadUint8(&t.Moves) &&
-		readSender(in, &t.Sender, &t.Continued, &t.Displaced, &t.Retried) && readMark(in, &t.Last) && readMark(in, &t.Answer) && readMark(in, &t.Asked)
-	for i := range t.Questions {
-		q := &t.Questions[i]
-		ok = ok && readMark(in, &q.Setting) && readSender(in, &q.Sender, &q.Settled, &q.Second, &q.Shown, &q.Replaced)
-	}
-	return ok
-}
-
-// addSender writes some flags and one more, which says that a sender follows.
-func addSender(b *cryptobyte.Builder, sender draw.Mark, flags ...bool) {
-	known := sender != draw.Mark{}
-	if addFlags(b, append(flags, known)...); known {
-		addMark(b, &sender)
-	}
-}
-
+// readSender reads some flags and one more, which says that a sender follows.
 func readSender(in *cryptobyte.String, sender *draw.Mark, flags ...*bool) bool {
 	var known bool
 	return readFlags(in, append(flags, &known)...) && (!known || readMark(in, sender))
 }
 
-// addFlags writes up to eight flags in one byte, the first in its lowest bit.
-func addFlags(b *cryptobyte.Builder, flags ...bool) {
-	var bits uint8
-	for i, flag := range flags {
-		if flag {
-			bits |= 1 << i
-		}
-	}
-	b.AddUint8(bits)
-}
+func readTie6(in *cryptobyte.String, t *earlierTie) bool { return readTime(in, &t.FailingSince) }
 
-func readFlags(in *cryptobyte.String, flags ...*bool) bool {
-	var bits uint8
-	ok := in.ReadUint8(&bits)
-	for i, flag := range flags {
-		*flag = bits>>i&1 == 1
+// pools reads the end of a record: the other pools with each tie's, then the lost regions, then each pool's debt.
+// The record stops before any of those three from which on it has nothing to say.
+func (e *earlier) pools() bool {
+	in, d := e.in, &e.Draws
+	var ids []draw.PoolID
+	ok := in.Empty() || readList(in, &ids, func(in *cryptobyte.String, id *draw.PoolID) bool { return readPool(in, d, id) }) &&
+		e.eachTie(func(in *cryptobyte.String, t *earlierTie) bool { return in.ReadUint64((*uint64)(&t.Pool)) })
+	ok = ok && (in.Empty() || readList(in, &e.Lost, readLoss))
+	hasDebts := !in.Empty()
+	for _, id := range append(slices.Clip(ids), 0) {
+		ok = ok && (!hasDebts || in.ReadUint16(&d.In(id).Debt))
 	}
-	return ok && bits>>len(flags) == 0
+	return ok
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -15,8 +17,9 @@ import (
 )
 
 // The state record is a version byte, the fields in the order of appendTo, and a CRC-32C of all that.
+// A page of the shelf has a list of ties in place of those fields.
 // Every later version keeps the first byte and the checksum where they are.
-const version = 7
+const version = 8
 
 var (
 	errDamaged = errors.New("the device's state is damaged")
@@ -28,45 +31,69 @@ func (s *State) Marshal() []byte { return s.appendTo(nil) }
 
 // appendTo writes the state record into an empty buffer, or a new one if that is too small.
 func (s *State) appendTo(buf []byte) []byte {
+	return frame(buf, func(b *cryptobyte.Builder) {
+		codec.AddBlob(b, []byte(s.Trust.Fleet))
+		b.AddUint64(s.Trust.Size)
+		codec.AddBlob(b, s.Trust.Memory)
+		addTime(b, s.Trust.Fetched)
+		addTime(b, s.Overloaded)
+		addDraws(b, &s.Draws)
+		b.AddUint16(s.Wallet.Used)
+		addList(b, s.Wallet.Tokens, addToken)
+		b.AddUint32(s.Wallet.Batches)
+		b.AddUint64(s.Stamp)
+		addList(b, s.Lost, func(b *cryptobyte.Builder, l *Loss) {
+			codec.AddText(b, l.Region)
+			addTime(b, l.Tried)
+		})
+	})
+}
+
+func frame(buf []byte, addFields func(*cryptobyte.Builder)) []byte {
 	b := cryptobyte.NewBuilder(buf)
 	b.AddUint8(version)
-	codec.AddBlob(b, []byte(s.Trust.Fleet))
-	b.AddUint64(s.Trust.Size)
-	codec.AddBlob(b, s.Trust.Memory)
-	addTime(b, s.Trust.Fetched)
-	addTime(b, s.Overloaded)
-	addDraws(b, &s.Draws)
-	b.AddUint16(s.Wallet.Used)
-	addList(b, s.Wallet.Tokens, addToken)
-	b.AddUint32(s.Wallet.Batches)
-	addVersion6(b, s)
+	addFields(b)
 	data := b.BytesOrPanic()
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
 }
 
-// Parse reads a state record of any released version. The result shares memory with data.
-func Parse(data []byte) (*State, error) {
+// unframe checks a record, and has readFields read all that lies between its version and its checksum.
+func unframe(data []byte, readFields func(in *cryptobyte.String, stored byte) bool) error {
 	n := len(data) - crc32.Size
 	if n < 1 || crc32.Checksum(data[:n], castagnoli) != binary.BigEndian.Uint32(data[n:]) {
-		return nil, errDamaged
+		return errDamaged
 	}
-	read, known := map[byte]func(*cryptobyte.String, *State) bool{
-		1: readVersion1, 2: readVersion2, 3: readVersion3, 4: readVersion4, 5: readVersion5, 6: readVersion6, version: readVersion7,
-	}[data[0]]
-	if !known {
-		return nil, fmt.Errorf("the device's state has version %d, from a newer app: %w", data[0], problem.UpdateApp)
+	if data[0] == 0 || data[0] > version {
+		return fmt.Errorf("the device's state has version %d, from a newer app: %w", data[0], problem.UpdateApp)
 	}
-	in := cryptobyte.String(data[1:n])
+	if in := cryptobyte.String(data[1:n]); !readFields(&in, data[0]) || !in.Empty() {
+		return errDamaged
+	}
+	return nil
+}
+
+// Parse reads a state record of any released version. The result shares memory with data.
+func Parse(data []byte) (*State, error) {
 	s := new(State)
-	if !read(&in, s) || !in.Empty() {
-		return nil, errDamaged
+	err := unframe(data, func(in *cryptobyte.String, stored byte) bool {
+		if stored < version {
+			return readEarlier(in, s, stored)
+		}
+		return readTrust(in, &s.Trust) && readTime(in, &s.Trust.Fetched) && readTime(in, &s.Overloaded) && readDraws(in, &s.Draws) &&
+			readTokens(in, &s.Wallet) && in.ReadUint32(&s.Wallet.Batches) && in.ReadUint64(&s.Stamp) && readList(in, &s.Lost, readLoss)
+	})
+	if err != nil {
+		return nil, err
 	}
 	return s, nil
 }
 
-func readVersion2(in *cryptobyte.String, s *State) bool {
-	return readTrust(in, &s.Trust) && readTime(in, &s.Trust.Fetched) && readTime(in, &s.Overloaded) &&
-		readDraws(in, &s.Draws) && in.ReadUint16(&s.Wallet.Used) && readList(in, &s.Wallet.Tokens, readToken)
+func readTokens(in *cryptobyte.String, w *Wallet) bool {
+	return in.ReadUint16(&w.Used) && readList(in, &w.Tokens, readToken)
+}
+
+func readLoss(in *cryptobyte.String, l *Loss) bool {
+	return codec.ReadText(in, &l.Region) && readTime(in, &l.Tried)
 }
 
 func readTrust(in *cryptobyte.String, t *Trust) bool {
@@ -81,10 +108,24 @@ func addDraws(b *cryptobyte.Builder, d *draw.State) {
 	b.AddUint16(uint16(d.Budget))
 	b.AddUint8(uint8(d.Aside))
 	addTime(b, d.Clock)
-	addAlarm(b, d.Alarm)
-	addHeld(b, d.Held)
 	b.AddUint64(uint64(d.LastTie))
+	addFlags(b, d.Shelved)
 	addList(b, d.Ties, addTie)
+	addList(b, d.Waits, func(b *cryptobyte.Builder, t *time.Time) { addTime(b, *t) })
+	addList(b, usedPools(d), func(b *cryptobyte.Builder, id *draw.PoolID) {
+		p := d.In(*id)
+		b.AddUint64(uint64(*id))
+		addHeld(b, p.Held)
+		addExcess(b, p)
+		addAlarm(b, p.Alarm)
+		b.AddUint16(p.Debt)
+	})
+}
+
+// usedPools returns the first pool, and then in order the others whose state is worth storing.
+func usedPools(d *draw.State) []draw.PoolID {
+	unused := func(id draw.PoolID) bool { return *d.Others[id] == draw.PoolState{} }
+	return append([]draw.PoolID{0}, slices.DeleteFunc(slices.Sorted(maps.Keys(d.Others)), unused)...)
 }
 
 func addHeld(b *cryptobyte.Builder, h *draw.Held) {
@@ -97,6 +138,47 @@ func addHeld(b *cryptobyte.Builder, h *draw.Held) {
 }
 
 func readDraws(in *cryptobyte.String, d *draw.State) bool {
+	var pools []draw.PoolID
+	return readBudget(in, d) && in.ReadUint64((*uint64)(&d.LastTie)) && readFlags(in, &d.Shelved) &&
+		readList(in, &d.Ties, readTie) && readList(in, &d.Waits, readTime) &&
+		readList(in, &pools, func(in *cryptobyte.String, id *draw.PoolID) bool {
+			return readPool(in, d, id) && in.ReadUint16(&d.In(*id).Debt)
+		}) && slices.Equal(pools, usedPools(d))
+}
+
+func readPool(in *cryptobyte.String, d *draw.State, id *draw.PoolID) bool {
+	if !in.ReadUint64((*uint64)(id)) {
+		return false
+	}
+	p := d.In(*id)
+	ok := readHeld(in, &p.Held, readPick) && readExcess(in, p) && readAlarm(in, &p.Alarm)
+	if p.Held != nil {
+		p.Held.Pool = *id
+	}
+	return ok
+}
+
+func addExcess(b *cryptobyte.Builder, p *draw.PoolState) {
+	b.AddUint32(p.Excess.Sum)
+	addTime(b, p.Excess.Draws)
+	addTime(b, p.Excess.Follows)
+	if p.Held != nil {
+		b.AddUint32(uint32(p.Held.Toll))
+	}
+}
+
+func readExcess(in *cryptobyte.String, p *draw.PoolState) bool {
+	ok := in.ReadUint32(&p.Excess.Sum) && readTime(in, &p.Excess.Draws) && readTime(in, &p.Excess.Follows)
+	if p.Held != nil {
+		var cost uint32
+		ok = ok && in.ReadUint32(&cost)
+		p.Held.Toll = draw.Toll(cost)
+	}
+	return ok
+}
+
+// readBudget reads the key, the budget and the clock.
+func readBudget(in *cryptobyte.String, d *draw.State) bool {
 	var budget uint16
 	var aside uint8
 	if !in.CopyBytes(d.Key[:]) || !in.ReadUint16(&budget) || !in.ReadUint8(&aside) {
@@ -104,9 +186,7 @@ func readDraws(in *cryptobyte.String, d *draw.State) bool {
 	}
 	d.Budget = int(int16(budget))
 	d.Aside = int(aside)
-	return d.Budget >= draw.MinBudget && d.Budget+d.Aside*draw.Unit <= draw.MaxBudget &&
-		readTime(in, &d.Clock) && readAlarm(in, &d.Alarm) && readHeld(in, &d.Held, readPick) &&
-		in.ReadUint64((*uint64)(&d.LastTie)) && readList(in, &d.Ties, readTie)
+	return d.Budget >= draw.MinBudget && d.Budget+d.Aside*draw.Unit <= draw.MaxBudget && readTime(in, &d.Clock)
 }
 
 func addAlarm(b *cryptobyte.Builder, a draw.Alarm) {
@@ -131,39 +211,47 @@ func readHeld(in *cryptobyte.String, held **draw.Held, readPick func(*cryptobyte
 	return readPick(in, &h.Pick) && readTime(in, &h.At) && readFlags(in, &h.Pinned)
 }
 
-func addTie(b *cryptobyte.Builder, t *draw.Tie) {
+func addTie(b *cryptobyte.Builder, tie **draw.Tie) {
+	t := *tie
 	b.AddUint64(uint64(t.ID))
+	b.AddUint8(uint8(t.Of))
+	b.AddBytes(t.Key[:])
+	b.AddBytes(t.Sender[:])
 	addPick(b, t.Pick)
-	addTime(b, t.Drawn)
-	addTime(b, t.Used)
-	addTime(b, t.BarredSince)
-	addList(b, t.Marks, addMark)
-	addList(b, t.Questions, addQuestion)
+	b.AddUint64(uint64(t.Pool))
+	b.AddUint8(t.Moves)
+	for _, at := range timesOf(t) {
+		addTime(b, *at)
+	}
+	addFlags(b, t.Counted, t.Shelved, t.Failed, t.Claimed, t.Owed, t.Continued, t.Displaced)
+	if t.Of == draw.OfChat {
+		b.AddUint64(uint64(t.Request))
+		b.AddBytes(t.Asked[:])
+	}
 }
 
-func readTie(in *cryptobyte.String, t *draw.Tie) bool {
-	return in.ReadUint64((*uint64)(&t.ID)) && readPick(in, &t.Pick) &&
-		readTime(in, &t.Drawn) && readTime(in, &t.Used) && readTime(in, &t.BarredSince) &&
-		readList(in, &t.Marks, readMark) &&
-		readList(in, &t.Questions, readQuestion)
+// timesOf lists the times that are stored of a tie. The last depends on its subject.
+func timesOf(t *draw.Tie) [6]*time.Time {
+	last := &t.Expiry
+	if t.Of == draw.OfSender {
+		last = &t.Rostered
+	}
+	return [...]*time.Time{&t.Drawn, &t.Used, &t.Started, &t.BarredSince, &t.FailingSince, last}
 }
 
-func addMark(b *cryptobyte.Builder, m *draw.Mark) { b.AddBytes(m[:]) }
+func readTie(in *cryptobyte.String, tie **draw.Tie) bool {
+	t := new(draw.Tie)
+	ok := in.ReadUint64((*uint64)(&t.ID)) && in.ReadUint8((*uint8)(&t.Of)) && t.Of <= draw.OfSender && in.CopyBytes(t.Key[:]) &&
+		readMark(in, &t.Sender) && readPick(in, &t.Pick) && in.ReadUint64((*uint64)(&t.Pool)) && in.ReadUint8(&t.Moves)
+	for _, at := range timesOf(t) {
+		ok = ok && readTime(in, at)
+	}
+	*tie, t.Daily = t, t.Of == draw.OfSender
+	return ok && readFlags(in, &t.Counted, &t.Shelved, &t.Failed, &t.Claimed, &t.Owed, &t.Continued, &t.Displaced) &&
+		(t.Of != draw.OfChat || in.ReadUint64((*uint64)(&t.Request)) && in.CopyBytes(t.Asked[:]))
+}
 
 func readMark(in *cryptobyte.String, m *draw.Mark) bool { return in.CopyBytes(m[:]) }
-
-func addQuestion(b *cryptobyte.Builder, q *draw.Question) {
-	b.AddBytes(q.Digest[:])
-	addTime(b, q.Started)
-	addTime(b, q.Expiry)
-	addFlags(b, q.Failed)
-	addFlags(b, q.Counted)
-}
-
-func readQuestion(in *cryptobyte.String, q *draw.Question) bool {
-	return in.CopyBytes(q.Digest[:]) && readTime(in, &q.Started) && readTime(in, &q.Expiry) &&
-		readFlags(in, &q.Failed) && readFlags(in, &q.Counted)
-}
 
 func addToken(b *cryptobyte.Builder, t *Token) {
 	b.AddUint32(t.Epoch)
@@ -220,4 +308,24 @@ func readTime(in *cryptobyte.String, t *time.Time) bool {
 		*t = time.Time{}
 	}
 	return ok
+}
+
+// addFlags writes up to eight flags in one byte, the first in its lowest bit.
+func addFlags(b *cryptobyte.Builder, flags ...bool) {
+	var bits uint8
+	for i, flag := range flags {
+		if flag {
+			bits |= 1 << i
+		}
+	}
+	b.AddUint8(bits)
+}
+
+func readFlags(in *cryptobyte.String, flags ...*bool) bool {
+	var bits uint8
+	ok := in.ReadUint8(&bits)
+	for i, flag := range flags {
+		*flag = bits>>i&1 == 1
+	}
+	return ok && bits>>len(flags) == 0
 }

@@ -2,14 +2,13 @@ package device
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/sys/unix"
 
 	"larchmere.example/blindlot/internal/phone/draw"
@@ -188,10 +187,13 @@ func version3(t *testing.T, folder string) []byte {
 	if err := unix.Stat(filepath.Join(folder, "lock"), &lock); err != nil {
 		t.Fatal(err)
 	}
-	const sinceVersion2 = 4 + 2*4 + 8 + 4 + 2*8 + crc32.Size // the batches, two empty lists, the stamp and the excess
-	data := NewState().Marshal()
-	data[0] = 3
-	data = binary.BigEndian.AppendUint64(data[:len(data)-sinceVersion2], uint64(lock.Ctim.Nano()+lock.Size))
+	// The fields of version 2 are those of a new device: no view, a key, a full budget, and no alarm, held draw, tie or token.
+	b := cryptobyte.NewBuilder([]byte{3})
+	b.AddBytes(make([]byte, 4+8+4+2*8+32))
+	b.AddUint16(draw.MaxBudget)
+	b.AddBytes(make([]byte, 1+8+3+8+1+8+4+2+4))
+	b.AddUint64(uint64(lock.Ctim.Nano() + lock.Size))
+	data := b.BytesOrPanic()
 	return sealed(append(data, make([]byte, 1+2*4)...))
 }
 

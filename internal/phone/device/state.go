@@ -95,12 +95,17 @@ func NewState() *State {
 // A state that is damaged, or missing where there has been one, is replaced by one with an empty redraw budget.
 // One that has been restored from a backup without its stamp keeps all but its budget.
 func Update(ctx context.Context, s Storage, change func(*State) error) error {
+	return UpdateFor(ctx, s, nil, change)
+}
+
+// UpdateFor is Update for a change that concerns a question, whose ties it first recalls from the shelf. A nil question is none.
+func UpdateFor(ctx context.Context, s Storage, question *draw.Content, change func(*State) error) error {
 	if err := ctx.Err(); err != nil {
 		return &StorageError{err} // Nobody would wait for the lock to be taken, and the app may have closed its client.
 	}
 	var caller sync.Mutex // is held while change runs, since change uses the caller's variables
 	err := locked(ctx, s, func() error {
-		return update(s, func(st *State) error {
+		return update(s, question, func(st *State) error {
 			caller.Lock()
 			defer caller.Unlock()
 			if err := ctx.Err(); err != nil {
@@ -115,9 +120,12 @@ func Update(ctx context.Context, s Storage, change func(*State) error) error {
 }
 
 // Read returns the stored state.
-func Read(ctx context.Context, s Storage) (*State, error) {
+func Read(ctx context.Context, s Storage) (*State, error) { return ReadFor(ctx, s, nil) }
+
+// ReadFor returns the stored state with a question's ties in it.
+func ReadFor(ctx context.Context, s Storage, question *draw.Content) (*State, error) {
 	var state *State
-	err := Update(ctx, s, func(st *State) error {
+	err := UpdateFor(ctx, s, question, func(st *State) error {
 		state = st
 		return nil
 	})
@@ -149,7 +157,7 @@ func locked(ctx context.Context, s Storage, work func() error) error {
 	}
 }
 
-func update(s Storage, change func(*State) error) error {
+func update(s Storage, question *draw.Content, change func(*State) error) error {
 	old, err := s.Load(StateRecord)
 	if err != nil {
 		return &StorageError{err}
@@ -169,7 +177,7 @@ func update(s Storage, change func(*State) error) error {
 		}
 	}
 	had, batches := st.Draws.Funds(), st.Wallet.Batches
-	if err := change(st); err != nil {
+	if err := withShelf(s, st, question, change); err != nil {
 		return err
 	}
 	if !stamped || st.Draws.Funds() < had || st.Wallet.Batches > batches {

@@ -1,15 +1,15 @@
 // Package device is what a phone keeps between questions: its last checkpoint, its trust root's
 // newest successor, its tokens and its record of draws and chats. It holds no question and no answer.
 //
-// All of it is one record, replaced atomically under a lock, so a kill at any moment leaves either
-// the old state or the new, and two processes may share it.
+// It is one record, replaced atomically under a lock, so a kill at any moment leaves either the old state or the new,
+// and two processes may share it. A device with many chats keeps the idle ones in further records, the pages of its shelf.
 package device
 
 import (
 	"sync"
 )
 
-// Storage holds a few small named records.
+// Storage holds small named records.
 type Storage interface {
 	// Lock waits until no other user of this storage, in any process, holds the lock.
 	// The lock must end with the process that holds it.

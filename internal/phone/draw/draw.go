@@ -2,7 +2,8 @@
 //
 // It guarantees that n new chats make at most 8 + n·33/32 draws whatever the servers do, and that
 // nothing a server does after it has seen a draw decides whether that draw is used. A question
-// that is not part of a chat counts as a chat of one turn.
+// that is not a chat request counts as a chat of one turn, and a sender's day of unnamed chat requests as one chat.
+// The bound holds for those days by themselves, and for all other chats by themselves.
 //
 // A tie holds a chat to its seat. It follows what the app did and was told, never what merely reached the phone:
 // servers that could end it behind the app's back would win a draw, and a seat that could prolong it would keep its victim.
@@ -33,6 +34,7 @@ type Pick struct {
 	Live    uint32   // the number of seats that it was drawn from
 	Release [32]byte // the measurement that the seat had to run at the draw, or a later one that it has moved to
 	Pool    PoolID   // the first choice of the request that it was drawn for
+	Daily   bool     // it is a sender's seat for the day
 }
 
 // A Lot is the seats of one verified manifest that a request draws from: those of the first of its pools that meets its floor.
@@ -71,13 +73,17 @@ type State struct {
 	Others map[PoolID]*PoolState
 	// Waits holds, for each call that is waiting for the servers and has no seat, the time by which it must end.
 	Waits []time.Time
-	// Ties are in the order of their last use. No two have one ID, or one Name.
-	Ties    []Tie
+	// Ties are in the order of their last use. Shelved says that the caller keeps older ones apart, as Recall describes.
+	Ties    []*Tie
+	Shelved bool
 	LastTie TieID
-	// Greetings mark the assistant's words with which the app has opened new chats, oldest first.
-	Greetings []Mark
 	// Clock is the latest time that both the phone and the witnesses had reached. It never goes back.
 	Clock time.Time
+
+	// These last for one change of the state. crowded says that the shelf has no room for more ties of the
+	// question that Recall was given. ended holds the ties that have ended, and of which the shelf has a copy.
+	crowded bool
+	ended   []*Tie
 }
 
 // Kind says how a question came by its first seat.
@@ -90,31 +96,28 @@ const (
 	Ahead                // drawn now, from the last manifest
 	Prepared             // drawn by Prepare
 	Retry                // not drawn: that of an identical unanswered question
-	Later                // not drawn: that of the chat's earlier turns
+	Later                // not drawn: that of the chat's earlier turns, or of the sender's earlier requests
 )
 
 // A Seating is a question's hold on its seat. The zero Seating has Kind None.
 type Seating struct {
 	Pick
 	Kind Kind
-	// Tie is the same for all turns of one chat. A retry that may be another chat's request gets a new one.
+	// Tie is the same for all turns of one named chat, and for all requests of a sender's day.
 	Tie TieID
-	// Continues reports that the question is a later turn, whether or not it is also a retry.
+	// Continues reports that the question is a later turn of a named chat, whether or not it is also a retry.
 	Continues bool
-	// Moved reports that the tie has just paid to leave a seat which may not be sent this question.
-	Moved bool
-	// Ambiguous, with Kind None, reports that the question must pay for such a move and cannot yet.
-	Ambiguous bool
-	// Shown is for the caller to set before End, if the question was sealed to any seat.
-	Shown bool
+	// Crowded, with Kind None, reports that the device has no room to remember another chat of the question's sender.
+	Crowded bool
+	// Heard is for the caller to set before End, if part of an answer has reached the app.
+	Heard bool
 
 	content Content
+	request TieID // the request's own tie
 	moves   uint8 // the tie's
-	// overlaps says that an identical request was in flight at the same seat. Only that one counts toward the alarm.
-	overlaps bool
 }
 
-// Claim gives a question the seat that is already its own: that of its chat, that of an identical
+// Claim gives a question the seat that is already its own: that of its chat or its sender, that of an identical
 // unanswered question, or else the held draw. The caller must claim the moment that a question
 // is asked, before anything that a server could delay. After Kind None it calls DrawAhead or Begin.
 func (s *State) Claim(c Content, now time.Time) Seating {
@@ -123,22 +126,35 @@ func (s *State) Claim(c Content, now time.Time) Seating {
 	r := s.route(c)
 	switch r.step {
 	case openChat:
-		if s.In(c.pool).Held == nil || c.needsView {
+		if c.needsView || s.refuses(r, c) || !s.mayTakeHeld(c, now) {
 			return Seating{}
 		}
-		return s.takeHeld(c, now)
-	case retry, share, payToOpen:
+		return s.takeHeld(r, c, now)
+	case retry, share:
 		// The servers caused this retry, so it must not let them outwait the held draw.
 		s.Pin(now)
-	case goOn, drawOwn, payToGoOn:
-		// The servers have a say in which of these a later turn is, so none of them may take the held draw.
+	case goOn, drawOwn:
+		// The servers have a say in which of these a later turn is, so neither may take the held draw.
 		s.In(c.pool).dropUnpinnedHold()
 	}
-	if r.step >= drawOwn || r.overdue(now) {
-		// A draw needs a manifest. And the phone's clock may have jumped, so Begin decides by the witnesses'.
+	// A draw needs a manifest. And the phone's clock may have jumped, so Begin decides by the witnesses' whether a tie is over.
+	if r.step == drawOwn || s.overdue(r, now) || s.refuses(r, c) || c.Daily() && c.needsView {
 		return Seating{}
 	}
 	return s.take(r, c, now)
+}
+
+// overdue reports whether the tie that decides a route has ended by the phone's clock alone.
+func (s *State) overdue(r route, now time.Time) bool {
+	if request := s.requestOf(r.tie); r.step == retry && request != nil {
+		return request.over(now)
+	}
+	return r.tie.over(now)
+}
+
+// refuses reports whether a request needs room for a new tie, and has none. A sender's tie always has room.
+func (s *State) refuses(r route, c Content) bool {
+	return s.crowded && !c.Daily() && (r.step == openChat || r.step == share)
 }
 
 // DrawAhead makes a new question's free draw from the last manifest that the phone verified, which the caller
@@ -146,51 +162,48 @@ func (s *State) Claim(c Content, now time.Time) Seating {
 // because the fresh view may veto the draw. It returns Kind None if the question must wait for a view.
 func (s *State) DrawAhead(c Content, last Lot, now time.Time) Seating {
 	c.pool = last.Pool()
-	if s.route(c).step != openChat || s.In(c.pool).Held != nil || s.Budget < 2*Unit || s.wait(c.pool, now) > 0 {
+	r := s.route(c)
+	if r.step != openChat || s.refuses(r, c) || s.In(c.pool).Held != nil || s.Budget < 2*Unit || s.In(c.account()).Alarm.wait(now) > 0 {
 		return Seating{}
 	}
 	s.Budget -= Unit
 	s.Aside++
-	return s.open(s.draw(last, now), tollOf(last), Ahead, c, now)
+	return s.open(r, s.draw(last, c.account(), now), tollOf(last), Ahead, c, now)
 }
 
 // Begin gives a question its first seat, from a manifest that was just verified and that the witnesses
 // cosigned at the time given. If the question is being spaced, it returns Kind None and how long to wait.
-// If the Excess has no room for a draw from that manifest, it returns Kind None and no wait.
+// If the Excess has no room for a draw from that manifest, or the device none for another tie,
+// it returns Kind None and no wait.
 func (s *State) Begin(c Content, lot Lot, now, witnessed time.Time) (Seating, time.Duration) {
 	s.expire(now, witnessed)
 	c.pool = lot.Pool()
-	r, own := s.route(c), s.In(c.pool)
-	if r.step == openChat && own.Held != nil && own.Held.Pinned {
-		return s.takeHeld(c, now), 0
+	r, own := s.route(c), s.In(c.account())
+	if r.step == openChat && !s.refuses(r, c) && s.mayTakeHeld(c, now) && s.In(c.pool).Held.Pinned {
+		return s.takeHeld(r, c, now), 0
 	}
 	// Any draw that is still held was made while this question waited for the servers. They chose when the
 	// manifest came, so this question may not have it, and they will choose when it ends, so the draw is pinned.
 	s.Pin(now)
-	switch r.step {
-	case retry, goOn, share:
+	switch {
+	case s.refuses(r, c):
+		return Seating{Crowded: true}, 0
+	case r.step != openChat && r.step != drawOwn:
 		return s.take(r, c, now), 0
-	case payToGoOn, payToOpen:
-		if !own.Excess.mayMove(lot) {
-			return Seating{}, 0
-		}
-		return s.pay(r, c, lot, now)
-	case openChat, drawOwn:
-	}
-	if !own.Excess.mayDraw(lot, now) {
+	case !own.Excess.mayDraw(tollOf(lot), c.Daily(), now):
 		return Seating{}, 0
 	}
-	if wait := s.wait(c.pool, now); wait > 0 {
+	if wait := own.Alarm.wait(now); wait > 0 {
 		return Seating{}, wait
 	}
+	pick := s.draw(lot, c.account(), now)
 	if r.step == openChat {
-		return s.open(s.draw(lot, now), tollOf(lot), Free, c, now), 0
+		return s.open(r, pick, tollOf(lot), Free, c, now), 0
 	}
 	s.earn(c.pool, tollOf(lot), now)
-	r.tie.reseat(s.draw(lot, now))
+	r.tie.reseat(pick, r.tie.Moves) // It keeps its Moves, since it may have met those seats.
 	r.tie.Drawn = s.latest(now)
-	r.tie.Kin = 0 // It keeps its Moves, since it may have met those seats.
-	q := s.seat(r.tie, Later, c, now)
+	q := s.seat(r, Later, c, now)
 	q.Kind = Free
 	return q, 0
 }
@@ -201,8 +214,8 @@ func (s *State) Verified(m Manifest, now, witnessed time.Time) {
 	s.Budget += s.Aside * Unit
 	s.Aside = 0
 	s.expire(now, witnessed)
-	for i := range s.Ties {
-		s.follow(&s.Ties[i], m, now)
+	for _, tie := range s.Ties {
+		s.follow(tie, m, now)
 	}
 	for _, p := range s.pools() {
 		if p.Held != nil {
@@ -220,112 +233,17 @@ func (s *State) Restored() {
 // Funds is the budget together with what has been set aside from it. Only a paid move or a restore lowers it.
 func (s *State) Funds() int { return s.Budget + s.Aside*Unit }
 
-// Move takes a question away from the seat that failed it, and its chat with it. If another question of the chat,
-// or an identical one, has already paid to move, this one follows for nothing. Otherwise it pays for a redraw, provided that the given
-// number of redraws stays in the budget, or that the seat has been barred or failing for long enough to overdraw it.
-// Other questions earn budget too, so the chat must also be within its own MaxMoves.
-// The question has not moved if it returns the same seat and false.
-func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seating, paid bool) {
-	tie := s.remember(q, now)
-	s.follow(tie, lot, now)
-	if tie.Seat != q.Seat {
-		q.Pick = tie.Pick
-		q.moves = tie.Moves
-		return q, false
-	}
-	if tie.FailingSince.IsZero() || now.Before(tie.FailingSince) {
-		tie.FailingSince = now
-	}
-	longBarred := !tie.BarredSince.IsZero() && now.Sub(tie.BarredSince) >= OverdraftAfter
-	// Servers can fail a victim unseen, so that never shows a chat to more seats than it could have paid for.
-	longFailing := now.Sub(tie.FailingSince) >= OverdraftAfter && tie.Moves < MaxMoves
-	allowed := s.mayPay(tie, reserve) || (longBarred || longFailing) && s.mayOverdraw(tie)
-	if !allowed || !s.redraw(tie, lot) {
-		return q, false
-	}
-	for _, other := range s.group(tie.Group) {
-		other.reseat(tie.Pick)
-		other.Moves = tie.Moves
-	}
-	q.Pick = tie.Pick
-	q.moves = tie.Moves
-	return q, true
-}
-
-func (s *State) mayPay(tie *Tie, reserve int) bool {
-	return s.budgetOf(tie) >= (1+reserve)*Unit && tie.Moves < MaxMoves
-}
-
-// mayOverdraw reports whether a tie may move once it has waited for OverdraftAfter.
-func (s *State) mayOverdraw(tie *Tie) bool {
-	return s.budgetOf(tie)-Unit >= MinBudget && tie.Moves < 2*MaxMoves
-}
-
-func (s *State) budgetOf(tie *Tie) int { return min(s.Budget, MaxBudget-int(s.In(tie.Pool).Debt)) }
-
-// redraw pays to move a tie, unless there is no other seat, or the Excess has no room for so small a pool.
-func (s *State) redraw(tie *Tie, lot Lot) bool {
-	excess := &s.In(lot.Pool()).Excess
-	if !excess.mayMove(lot) {
-		return false
-	}
-	// A seat that is barred for its release may be drawn again, as any other: that draw is paid for and uniform.
-	barred := !tie.BarredSince.IsZero()
-	pick := lot.Pick()
-	for pick.Seat == tie.Seat && !barred {
-		if lot.Live() == 1 {
-			return false
-		}
-		pick = lot.Pick()
-	}
-	excess.Sum += tollOf(lot).beyondFloor()
-	if len(s.Others) > 0 {
-		s.In(tie.Pool).Debt += Unit
-	}
-	s.Budget -= Unit
-	tie.reseat(pick)
-	tie.Moves++
-	for i := range s.Ties {
-		if kin := &s.Ties[i]; kin.Kin != 0 && kin.Kin == tie.Kin {
-			kin.Moves = max(kin.Moves, tie.Moves)
-		}
-	}
-	return true
-}
-
-// earn accounts for a chat's one free draw. Nothing else earns budget.
-func (s *State) earn(pool PoolID, toll Toll, now time.Time) {
-	own := s.In(pool)
-	own.Excess.pay(toll, now)
+// earn accounts for one free draw. Nothing else earns budget.
+func (s *State) earn(account PoolID, toll Toll, now time.Time) {
+	own := s.In(account)
+	own.Excess.pay(toll, account.isSenders(), now)
 	own.Debt -= min(own.Debt, 1)
 	s.Budget = min(s.Budget+1, MaxBudget-s.Aside*Unit)
 }
 
-// open ties a new chat to its draw.
-func (s *State) open(p Pick, toll Toll, kind Kind, c Content, now time.Time) Seating {
-	s.earn(c.pool, toll, now)
-	s.LastTie++
-	s.noteGreeting(c)
-	return s.seat(s.addTie(s.LastTie, p, now), kind, c, now)
-}
-
-func (s *State) draw(lot Lot, now time.Time) Pick {
-	s.In(lot.Pool()).Alarm.drew(now)
+func (s *State) draw(lot Lot, account PoolID, now time.Time) Pick {
+	s.In(account).Alarm.drew(now)
 	return lot.Pick()
-}
-
-// wait is how long until a pool's next free draw may be made.
-func (s *State) wait(pool PoolID, now time.Time) time.Duration {
-	unanswered := 0
-	for i := range s.Ties {
-		if s.Ties[i].Pool == pool {
-			unanswered += s.Ties[i].unanswered()
-		}
-	}
-	if unanswered >= MaxQuestions {
-		return maxSpacing
-	}
-	return s.In(pool).Alarm.wait(now)
 }
 
 func (s *State) latest(now time.Time) time.Time {

@@ -56,7 +56,7 @@ func (p *phone) ask(c Content) (Seating, time.Duration) {
 	return p.Begin(c, &p.lot, p.now, p.now)
 }
 
-func (p *phone) end(q Seating, how Ending) { p.End(q, how, "", p.now) }
+func (p *phone) end(q Seating, how Ending) { p.End(q, how, p.now) }
 
 func (p *phone) move(q Seating) (Seating, bool) { return p.Move(q, &p.lot, 0, p.now) }
 
@@ -207,7 +207,7 @@ func TestPreparedDraw(t *testing.T) {
 func TestClockJumpsGiveNoFreeDraw(t *testing.T) {
 	p := newPhone()
 	truth := p.now
-	p.End(p.want(t, 1, 0, Free), Unanswered, "", truth.Add(-2*TieLife))
+	p.End(p.want(t, 1, 0, Free), Unanswered, truth.Add(-2*TieLife))
 	p.end(p.want(t, 1, 0, Retry), Unanswered)
 
 	ahead := truth.Add(2 * TieLife)
@@ -336,15 +336,6 @@ func TestAnsweredRetriesRaiseNoAlarm(t *testing.T) {
 	}
 }
 
-func TestFullMemoryDelaysInsteadOfForgetting(t *testing.T) {
-	p := newPhone()
-	for n := range MaxQuestions {
-		p.run(t, n, Abandoned)
-	}
-	p.want(t, MaxQuestions, 0, None)
-	p.want(t, 0, 0, Retry)
-}
-
 // Whatever the order of turns, moves, endings, bars and time, the draws that questions use
 // number at most 8 + n·33/32, where n counts the questions that a separate model calls new chats.
 func TestDrawBound(t *testing.T) {
@@ -379,6 +370,7 @@ func TestDrawBound(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"open": func(t *rapid.T) {
 				c := newChat(fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "opening")))
+				c.name = fmt.Sprint(len(chats))
 				if ask(c, rapid.Bool().Draw(t, "ahead")) {
 					chats = append(chats, c)
 				}

@@ -1,9 +1,6 @@
 package draw
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // An Ending is how a question ended, as the app saw it.
 type Ending uint8
@@ -18,73 +15,53 @@ const (
 	Settled
 )
 
-// Heard records the text that has reached the app of an answer that is still open,
-// so that a later turn can tell its chat from others that opened alike.
-func (s *State) Heard(q Seating, answer string) {
-	i := slices.IndexFunc(s.Ties, func(t Tie) bool { return t.ID == q.Tie })
-	if i >= 0 && q.content.chat {
-		s.markAnswer(&s.Ties[i], q.content, answer)
-	}
-}
-
-// Follows reports whether a request's history holds the turn that q asked.
-func (c Content) Follows(q Seating) bool {
-	message := messageHash(q.content.last)
-	return q.content.chat && slices.ContainsFunc(c.earlier, func(t earlierTurn) bool { return t.message == message })
-}
-
-func (s *State) markAnswer(tie *Tie, c Content, answer string) {
-	tie.closeTurn(s.mark(openHash(c.last)), s.marks(answerHashes(c.last, answer)))
-	if answer != "" && !s.followed(tie, c) {
-		tie.Answer = s.loneAnswerMark(c, answer)
-	}
-}
-
-// followed reports whether a later turn of a question's chat has begun.
-func (s *State) followed(tie *Tie, c Content) bool {
-	return c.chat && tie.Last != Mark{} && tie.Last != s.mark(messageHash(c.last))
-}
-
-// End records how a question ended, and the text of its answer that reached the app: whole, part or none.
-// No more than the first AnswerBytes of the text matter. If an answer turns out not to have reached the app after all,
+// End records how a question ended. If an answer turns out not to have reached the app after all,
 // End may be called again, and the question has its seat back.
-func (s *State) End(q Seating, how Ending, answer string, now time.Time) {
-	digest := s.digest(q.content)
-	released := s.release(q.Tie, digest, how)
-	tie := s.remember(q, now)
-	question := tie.question(digest)
-	if q.content.chat {
-		s.markAnswer(tie, q.content, answer)
+func (s *State) End(q Seating, how Ending, now time.Time) {
+	k := s.keys(q.content)
+	holder, request := s.exactly(k.holder, q.Tie), s.exactly(k.request, q.request)
+	// A named request that has lost its tie need not have it back if its chat is owed a draw, which a retry then makes.
+	// Nor does it take room that its sender has used up, since the name holds the seat.
+	spare := q.Daily || holder != nil && (holder.Displaced || s.crowded)
+	if request == nil && (!spare || how == Answered && !q.Daily) {
+		request = s.restore(q, k, now)
 	}
-	tie.Used = s.latest(now)
-	if how == Answered || how == Settled || answer != "" {
-		tie.FailingSince = time.Time{}
+	for _, tie := range []*Tie{request, holder} {
+		if tie == nil {
+			continue
+		}
+		if s.use(tie, time.Time{}, now); how == Answered || how == Settled || q.Heard {
+			tie.FailingSince = time.Time{}
+		}
+		if tie.Of != OfChat {
+			s.count(tie, how)
+		}
+	}
+	if holder != nil && holder.Of == OfChat && (holder.Request == q.request || holder.Request == 0) {
+		holder.Request, holder.Asked, holder.Sender, holder.Owed = q.request, k.request, k.sender, how != Settled
+		if how == Answered {
+			holder.Request, holder.Asked, holder.Owed = 0, Digest{}, false
+		}
 	}
 	switch {
+	case request == nil:
 	case how == Answered:
-		s.In(q.Pool).Alarm.answered(question.Counted)
-	case how == Unanswered && !question.Counted && !q.overlaps:
-		question.Counted = true
-		s.In(q.Pool).Alarm.unanswered()
+		s.drop(func(t *Tie) bool { return t == request || t.holds(k, q.Pool) && t.Claimed && t.Seat == q.Seat })
+	case how == Settled:
+		request.Expiry = earliest(request.Expiry, s.latest(now).Add(VerdictLife))
+	case !request.Failed:
+		request.Failed, request.Expiry = true, s.latest(now).Add(TieLife)
 	}
-	if how == Answered {
-		s.answeredTogether(tie, q.content)
-	}
-	if how == Answered || released || s.followed(tie, q.content) {
-		tie.keepQuestions(func(other Question) bool { return other.Digest != digest })
-		s.dropEmptyTies()
-		return
-	}
-	question.Shown = question.Shown || q.Shown
-	question.Started = time.Time{}
-	question.Settled = how == Settled
-	if question.Settled {
-		question.Expiry = earliest(question.Expiry, s.latest(now).Add(VerdictLife))
-		s.forgetOldVerdicts()
-		return
-	}
-	if !question.Failed {
-		question.Failed = true
-		question.Expiry = s.latest(now).Add(TieLife)
+}
+
+// count tells the alarm of an ending. A request counts as unanswered once, and a sender once until it has an answer.
+func (s *State) count(tie *Tie, how Ending) {
+	switch alarm := &s.In(tie.Account()).Alarm; {
+	case how == Answered:
+		alarm.answered(tie.Counted)
+		tie.Counted = false
+	case how == Unanswered && !tie.Counted:
+		alarm.unanswered()
+		tie.Counted = true
 	}
 }

@@ -21,6 +21,8 @@ const (
 	coverPerShare = 5 * time.Minute
 	// floorToll is that of a pool at its floor, which is 60% of its roster. No payment covers more than that.
 	floorToll = Share*2/3 - earning
+	// dailyWeight multiplies the toll of a sender's draw, up to the floor's, since that draw carries a whole day's chats.
+	dailyWeight = 8
 )
 
 // An Excess sums how far manifests have raised a device's odds of meeting any one seat.
@@ -50,25 +52,32 @@ func (e *Excess) MayFollow(now time.Time) bool {
 	return covers(e.Follows, now) || e.Sum+followCost <= MaxExcess/2
 }
 
-func (e *Excess) mayDraw(lot Lot, now time.Time) bool {
-	t := tollOf(lot)
-	return t <= 0 || covers(e.Draws, now) && e.mayMove(lot) || e.Sum+uint32(t) <= MaxExcess
+// withinFloor returns the rest of a toll that is above zero, as a draw is charged it.
+func (t Toll) withinFloor(daily bool) Toll {
+	if daily {
+		return dailyWeight * min(t, floorToll)
+	}
+	return min(t, floorToll)
 }
 
-func (e *Excess) mayMove(lot Lot) bool {
-	cost := tollOf(lot).beyondFloor()
+func (e *Excess) mayDraw(t Toll, daily bool, now time.Time) bool {
+	return t <= 0 || covers(e.Draws, now) && e.mayMove(t) || e.Sum+uint32(t.withinFloor(daily))+t.beyondFloor() <= MaxExcess
+}
+
+func (e *Excess) mayMove(t Toll) bool {
+	cost := t.beyondFloor()
 	return cost == 0 || e.Sum+cost <= MaxExcess
 }
 
-func (e *Excess) pay(t Toll, now time.Time) {
+func (e *Excess) pay(t Toll, daily bool, now time.Time) {
 	switch {
 	case t <= 0:
 		e.Sum -= min(e.Sum, uint32(-t))
 	case covers(e.Draws, now):
 		e.Sum += t.beyondFloor()
 	default:
-		e.Sum += uint32(t)
-		e.Draws = now.Add(coverOf(min(t, floorToll)))
+		e.Sum += uint32(t.withinFloor(daily)) + t.beyondFloor()
+		e.Draws = now.Add(coverOf(t.withinFloor(daily)))
 	}
 }
 

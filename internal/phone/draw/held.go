@@ -33,12 +33,12 @@ func (s *State) CanPrepare(pool PoolID, now time.Time) bool {
 func (s *State) Prepare(lot Lot, now, witnessed time.Time) (Pick, bool) {
 	s.expire(now, witnessed)
 	own := s.In(lot.Pool())
-	if !s.CanPrepare(lot.Pool(), now) || s.wait(lot.Pool(), now) > 0 || !own.Excess.mayDraw(lot, now) {
+	if !s.CanPrepare(lot.Pool(), now) || own.Alarm.wait(now) > 0 || !own.Excess.mayDraw(tollOf(lot), false, now) {
 		return Pick{}, false
 	}
 	s.dropOldWaits(now)
 	stalled := len(s.Waits) > 0 || s.inFlightSince(now.Add(-MaxFlight))
-	own.Held = &Held{Pick: s.draw(lot, now), Toll: tollOf(lot), At: now, Pinned: stalled}
+	own.Held = &Held{Pick: s.draw(lot, lot.Pool(), now), Toll: tollOf(lot), At: now, Pinned: stalled}
 	return own.Held.Pick, true
 }
 
@@ -96,18 +96,31 @@ func (s *State) KeepHeld(p Pick, age time.Duration, now time.Time) {
 	}
 }
 
-// NeedingView returns the question as one that Claim gives no held draw. That is for a draw whose seat is off shift
-// by the phone's clock. The caller drops it before Begin if the witnesses' time agrees. No server chooses either.
+// NeedingView returns the question as one that Claim gives no held draw, and no sender's seat. That is for a seat whose shift has
+// changed by the phone's clock. If the witnesses' time agrees, the caller drops that draw or calls FollowShift, before Begin.
 func (c Content) NeedingView() Content {
 	c.needsView = true
 	return c
 }
 
-func (s *State) takeHeld(c Content, now time.Time) Seating {
+// mayTakeHeld reports whether a draw is held that a new question can pay for. Prepare has looked only at
+// the pool's own account, so a sender's must still have room for the toll, and must not be spacing its draws.
+func (s *State) mayTakeHeld(c Content, now time.Time) bool {
+	held := s.In(c.pool).Held
+	if held == nil || !c.Daily() {
+		return held != nil
+	}
+	own := s.In(c.account())
+	return own.Excess.mayDraw(held.Toll, true, now) && own.Alarm.wait(now) == 0
+}
+
+func (s *State) takeHeld(r route, c Content, now time.Time) Seating {
 	own := s.In(c.pool)
 	held := own.Held
-	own.Held = nil
-	return s.open(held.Pick, held.Toll, Prepared, c, now)
+	if own.Held = nil; c.Daily() {
+		s.In(c.account()).Alarm.drew(now)
+	}
+	return s.open(r, held.Pick, held.Toll, Prepared, c, now)
 }
 
 // dropUnpinnedHold is for a later turn. A pinned draw stays: the servers have seen it, and by answering or failing
@@ -132,12 +145,5 @@ func (s *State) dropExpiredHolds(now time.Time) {
 
 // inFlightSince reports whether a question that started after the time given has not ended.
 func (s *State) inFlightSince(since time.Time) bool {
-	for i := range s.Ties {
-		for _, q := range s.Ties[i].Questions {
-			if q.Started.After(since) {
-				return true
-			}
-		}
-	}
-	return false
+	return s.first(func(t *Tie) bool { return t.Started.After(since) }) != nil
 }

@@ -1,172 +1,141 @@
 package draw
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
-// This file decides which tie a request belongs to, and what it must do before it is sent. It keeps two invariants.
-// A draw shows a seat the words of one chat only, so a seat gains nothing by being slow or by failing.
-// A request that servers may have provoked gets no draw for free, so they gain nothing by failing other seats.
-// Where the phone cannot tell a retry from another chat, the request pays for a draw.
+// This file decides which tie a request belongs to. An unnamed chat request belongs to its sender's, whatever its words.
+// Any other goes by its chat's name, and then by its being identical to an unanswered request of the same sender.
+//
+// Identical requests go to one seat, since either may be the other's retry. But under two names they are two chats,
+// and that seat must read the later turns of only one. The first chat keeps the draw, and the others are Displaced.
+// That is settled as each joins. Otherwise a seat could collect chats until one went on.
 
 // A step is what a request must do to get its seat.
-// The steps from drawOwn on need a manifest.
 type step uint8
 
 const (
-	openChat  step = iota // it has no tie, and makes a new chat's free draw
-	retry                 // it repeats an unanswered request of its tie
-	goOn                  // it is a later turn of its tie's chat
-	share                 // it shows the tie's seat nothing new, and goes there under a tie of its own
-	drawOwn               // it is a later turn of a chat that has had no draw of its own, and makes its free one
-	payToGoOn             // it may be a later turn or another chat's, so its tie pays to move
-	payToOpen             // it may be a retry or a new chat, so it pays for a draw and takes a tie of its own
+	openChat step = iota // it has no tie, and makes a free draw
+	retry                // it repeats the unanswered request of its tie
+	goOn                 // it is a later turn of its tie's chat, or another request of its tie's sender
+	share                // it opens a named chat with the words of its tie's request, and goes to that one's seat
+	drawOwn              // it is a later turn of a Displaced chat, and makes that chat's free draw
 )
 
 // A route is where a request belongs.
 type route struct {
 	step step
 	tie  *Tie // nil for openChat
-	// question is the tie's unanswered one that decided the step, if any.
-	question *Question
+	keys keys
 }
 
-// route goes by a request's name, then by its being identical to an unanswered one, then by its history, and last by its words.
 func (s *State) route(c Content) route {
-	identical := s.identicalTo(c)
-	if tie := s.tieNamed(c); tie != nil {
-		if i := slices.IndexFunc(tie.Questions, identical); i >= 0 {
-			return route{retry, tie, &tie.Questions[i]}
-		}
-		return s.laterTurn(tie, c)
-	}
-	chat := s.chatOf(c)
-	digest := s.digest(c)
-	// An unnamed retry must find its own request before a named chat's, or it would pass for another chat and be owed a draw.
-	tie, twin := s.find(c.pool, func(q Question) bool { return q.Digest == digest && identical(q) && !q.inFlight() })
-	if tie == nil {
-		tie, twin = s.find(c.pool, identical)
-	}
-	if tie != nil {
-		// Chats may be identical for several turns, so another that waits for this turn may be the request's own.
-		other := chat != nil && chat != tie && chat.Last == s.mark(c.earlier[c.newest()].message)
-		switch {
-		case other && twin.inFlight():
-			return s.laterTurn(chat, c)
-		case other || c.named() || tie.named() || c.chat && !tie.Continued:
-			return route{share, tie, twin}
-		default:
-			return route{retry, tie, twin}
-		}
-	}
-	if chat != nil {
-		return s.laterTurn(chat, c)
-	}
-	if !c.chat {
-		return route{}
-	}
-	tie, failed := s.find(c.pool, func(q Question) bool {
-		return q.Digest == digest && q.failed() && !q.Replaced && q.Sender.mayBe(s.sender(c))
-	})
-	switch {
+	k := s.keys(c)
+	switch tie := s.find(k.holder, c.pool); {
 	case tie == nil:
-		return route{}
-	case failed.Shown || tie.Displaced:
-		return route{payToOpen, tie, failed}
-	default:
-		return route{share, tie, failed}
-	}
-}
-
-// laterTurn routes a request that goes on with a tie's chat.
-func (s *State) laterTurn(tie *Tie, c Content) route {
-	second := tie.second()
-	switch {
-	case tie.Displaced && tie.Retried:
-		return route{payToGoOn, tie, nil}
+	case tie.Of == OfChat && s.repeats(tie, k):
+		return route{retry, tie, k}
 	case tie.Displaced:
-		return route{drawOwn, tie, nil}
-	case second == nil || !s.mayBeStranger(tie, second, c):
-		return route{goOn, tie, nil}
-	case !second.failed():
-		return route{}
-	case second.Shown:
-		return route{payToGoOn, tie, second}
+		return route{drawOwn, tie, k}
 	default:
-		return route{goOn, tie, nil}
+		return route{goOn, tie, k}
 	}
-}
-
-// mayBeStranger reports whether a request matches a chat only because that chat's second turn has had no answer.
-func (s *State) mayBeStranger(tie *Tie, second *Question, c Content) bool {
-	if !s.isSecond(tie, c) || second.Setting == s.setting(c) || tie.Answer != tie.Asked && slices.Contains(s.answerMarks(c), tie.Answer) {
-		return false
-	}
-	return tie.idle(s.Clock) || !slices.Contains(tie.Marks, s.mark(c.earlier[c.newest()].keptHash()))
-}
-
-func (s *State) tieNamed(c Content) *Tie {
-	if !c.named() {
-		return nil
-	}
-	name := s.marker()(c.name)
-	if i := slices.IndexFunc(s.Ties, func(t Tie) bool { return t.Name == name && t.Pool == c.pool }); i >= 0 {
-		return &s.Ties[i]
-	}
-	return nil
-}
-
-// identicalTo returns a test of whether a question has a request's sender and all of its messages, under any name or none.
-func (s *State) identicalTo(c Content) func(Question) bool {
-	var all, users Digest
-	var setting Mark
-	return func(q Question) bool {
-		if all == (Digest{}) { // Most devices have no unanswered question, and need none of these.
-			marker := s.marker()
-			all, users, setting = marker(c.all), marker(c.users), marker.mark(c.setting)
-		}
-		same := q.Digest == all || q.Digest == users && (q.Setting == setting || q.Setting == Mark{})
-		return same && q.Sender.mayBe(s.sender(c))
-	}
-}
-
-// find returns the longest idle question of a pool that passes a test and has ended, or else one that is in flight.
-func (s *State) find(pool PoolID, test func(Question) bool) (tie *Tie, found *Question) {
-	for i := range s.Ties {
-		for j := range s.Ties[i].Questions {
-			q := &s.Ties[i].Questions[j]
-			if s.Ties[i].Pool != pool || !test(*q) {
-				continue
-			}
-			if !q.inFlight() {
-				return &s.Ties[i], q
-			}
-			tie, found = &s.Ties[i], q
+	var twin *Tie // Named chats may have asked the same at seats of their own. The first to have done so counts.
+	for _, t := range s.Ties {
+		if t.holds(k, c.pool) && (twin == nil || t.ID < twin.ID) {
+			twin = t
 		}
 	}
-	return tie, found
+	switch {
+	case twin == nil:
+		return route{openChat, nil, k}
+	case c.named():
+		return route{share, twin, k}
+	default:
+		return route{retry, twin, k}
+	}
 }
 
-// overdue reports whether a route's tie has ended by the phone's clock alone.
-func (r route) overdue(now time.Time) bool {
-	if r.step == goOn {
-		return r.tie.chatOver(now)
-	}
-	return now.After(r.question.Expiry)
+// holds reports whether a tie is that of an identical request.
+func (t *Tie) holds(k keys, pool PoolID) bool {
+	return t.Key == k.request && t.Of == OfRequest && t.Pool == pool && t.Sender.mayBe(k.sender)
 }
+
+// repeats reports whether a request is a retry of a chat's last. Once another chat has ended the request that
+// they shared, a Displaced chat's retry makes its own draw, so a seat that is slow to fail does not get the opening back.
+func (s *State) repeats(chat *Tie, k keys) bool {
+	same := chat.Asked == k.request && chat.Sender.mayBe(k.sender)
+	return same && (s.requestOf(chat) != nil || chat.Owed && !chat.Displaced)
+}
+
+// requestOf returns the tie of a chat's last request, or nil.
+func (s *State) requestOf(chat *Tie) *Tie { return s.exactly(chat.Asked, chat.Request) }
 
 // take seats a request whose step needs no draw.
 func (s *State) take(r route, c Content, now time.Time) Seating {
-	switch r.step {
+	switch twin := r.tie; r.step {
 	case goOn:
-		return s.seat(r.tie, Later, c, now)
+		return s.seat(r, Later, c, now)
 	case share:
-		overlaps := r.question.inFlight()
-		q := s.seat(s.share(r.tie, r.question, c), Retry, c, now)
-		q.overlaps = overlaps
-		return q
+		r.tie = s.add(Tie{
+			Of: OfChat, Key: r.keys.holder, Pick: twin.Pick, Moves: twin.Moves, Drawn: twin.Drawn, BarredSince: twin.BarredSince,
+			Request: twin.ID, Asked: twin.Key, Displaced: twin.Claimed || !twin.Started.IsZero(),
+		}, now)
+		twin.Claimed = twin.Claimed || !r.tie.Displaced
+		return s.seat(r, Retry, c, now)
 	default:
-		return s.seat(r.tie, Retry, c, now)
+		return s.seat(r, Retry, c, now)
 	}
+}
+
+// open ties a request to its free draw.
+func (s *State) open(r route, p Pick, toll Toll, kind Kind, c Content, now time.Time) Seating {
+	tie := Tie{Of: OfRequest, Key: r.keys.request}
+	switch {
+	case c.Daily():
+		tie = Tie{Of: OfSender, Key: r.keys.holder, Rostered: s.latest(now)}
+	case c.named():
+		tie = Tie{Of: OfChat, Key: r.keys.holder}
+	}
+	tie.reseat(p, 0)
+	s.earn(tie.Account(), toll, now)
+	r.tie = s.add(tie, now)
+	return s.seat(r, kind, c, now)
+}
+
+// seat records that a request is in flight under its route's tie.
+func (s *State) seat(r route, kind Kind, c Content, now time.Time) Seating {
+	tie := r.tie
+	q := Seating{Kind: kind, Tie: tie.ID, request: tie.ID, content: c}
+	if tie.Of == OfChat {
+		request := s.ask(tie, r.keys, kind == Later, now)
+		request.Sender, q.request = r.keys.sender, request.ID
+		s.use(request, now, now)
+	}
+	tie.Sender = r.keys.sender
+	s.use(tie, now, now)
+	q.Pick, q.moves, q.Continues = tie.Pick, tie.Moves, tie.Continued
+	return q
+}
+
+// ask makes a request its chat's last, and returns the request's own tie.
+func (s *State) ask(chat *Tie, k keys, later bool, now time.Time) *Tie {
+	request := s.requestOf(chat)
+	if later {
+		// The user has gone on, so the earlier request is over, for all chats that shared it. A bad seat could otherwise
+		// break off its answer to an opening that all chats have, or never end it, and so keep them all.
+		s.drop(func(t *Tie) bool { return t == request && t.Claimed })
+		request, chat.Continued, chat.Displaced = nil, true, false
+	}
+	switch {
+	case request == nil:
+		request = s.add(Tie{Of: OfRequest, Key: k.request, Pick: chat.Pick, Moves: chat.Moves, Drawn: chat.Drawn, Claimed: true}, now)
+	case request.Moves > chat.Moves: // Another chat has paid to move the request while this one was on the shelf.
+		chat.reseat(request.Pick, request.Moves)
+	}
+	chat.Request, chat.Asked, chat.Owed = request.ID, request.Key, true
+	return request
+}
+
+// restore puts back the tie of a request that has lost it while it was in flight, as when an identical one was answered.
+func (s *State) restore(q Seating, k keys, now time.Time) *Tie {
+	return s.add(Tie{ID: q.request, Of: OfRequest, Key: k.request, Sender: k.sender, Pick: q.Pick, Moves: q.moves, Claimed: q.content.named()}, now)
 }

@@ -9,25 +9,6 @@ import (
 	"pgregory.net/rapid"
 )
 
-// under is the chat's last request under a name, which may be empty.
-func (c *chat) under(name string) Content { return c.content().Named(name) }
-
-// breakOff ends a question that its seat has read.
-func (p *phone) breakOff(q Seating) {
-	q.Shown = true
-	p.End(q, Unanswered, "Hello!", p.now)
-}
-
-func (p *phone) wantPaid(t *testing.T, c Content, seat uint32) Seating {
-	t.Helper()
-	had := p.Budget
-	q, _ := p.ask(c)
-	if !q.Moved || q.Seat != seat || p.Budget != had-Unit {
-		t.Fatalf("got seat %d for %d, want seat %d for a redraw", q.Seat, had-p.Budget, seat)
-	}
-	return q
-}
-
 func TestANameDecidesWhateverTheWords(t *testing.T) {
 	p := newPhone()
 	p.Budget = 0
@@ -57,12 +38,12 @@ func TestANamedChatKeepsOneDigestUntilItIsAnswered(t *testing.T) {
 	c := newChat("Am I pregnant?")
 	p.breakOff(p.wantOf(t, c.under("a"), 0, Free))
 	q := p.wantOf(t, c.hear("Hello!").say("Well?").under("a"), 0, Later)
-	if asked := p.Ties[0].Questions; len(asked) != 1 || asked[0].Setting != (Mark{}) || asked[0].Digest == p.digest(c.content()) {
-		t.Errorf("it keeps %+v", asked)
+	if len(p.Ties) != 2 || p.Ties[0].Key != p.keys(c.under("a")).request {
+		t.Errorf("it keeps %+v", p.Ties)
 	}
-	p.End(q, Answered, "An answer that is long enough to be known all by itself, were it marked.", p.now)
-	if tie := p.Ties[0]; len(tie.Marks)+len(tie.Questions)+len(p.Greetings) > 0 || tie.Last != (Mark{}) || tie.Answer != (Mark{}) {
-		t.Errorf("it keeps %+v", tie)
+	p.end(q, Answered)
+	if len(p.Ties) != 1 || p.Ties[0].Asked != (Digest{}) {
+		t.Errorf("it keeps %+v", p.Ties)
 	}
 }
 
@@ -79,38 +60,30 @@ func TestANameEndsAsAnyChatsTie(t *testing.T) {
 }
 
 func TestOneDrawCarriesOnOneChat(t *testing.T) {
-	for naming, name := range map[string]func(int) string{"named": func(n int) string { return fmt.Sprint(n) }, "unnamed": func(int) string { return "" }} {
-		for place := range 5 { // of the first chat's second turn among the others'
-			t.Run(fmt.Sprint(naming, ", place ", place), func(t *testing.T) {
-				p := newPhone()
-				p.Budget = 0
-				open := []Seating{p.wantOf(t, newChat("Hi").under(name(0)), 0, Free)}
-				for n := 1; n < 5; n++ {
-					open = append(open, p.wantOf(t, newChat("Hi").under(name(n)), 0, Retry))
-				}
-				p.End(open[0], Answered, "Hello!", p.now)
-				p.end(p.wantOf(t, newChat("Hi").under(name(5)), 1, Free), Answered) // though four are still in flight
-				for _, q := range open[1:] {
-					p.End(q, Answered, "Hello!", p.now)
-				}
-				second := func(n int) Content { return newChat("Hi").hear("Hello!").say(fmt.Sprint("secret ", n)).under(name(n)) }
-				order, next := slices.Insert([]int{1, 2, 3, 4}, place, 0), uint32(2)
-				keeper := 0
-				if name(0) == "" {
-					keeper = order[4] // Nothing tells these chats apart, and the ties that are owed a draw match first.
-				}
-				for _, n := range order {
-					if n == keeper {
-						p.end(p.wantOf(t, second(n), 0, Later), Answered)
-					} else {
-						p.end(p.wantOf(t, second(n), next, Free), Answered)
-						next++
-					}
-				}
-				if p.Budget != 6 {
-					t.Errorf("six chats earned %d", p.Budget)
-				}
-			})
+	for place := range 5 { // of the first chat's second turn among the others'
+		p := newPhone()
+		p.Budget = 0
+		open := []Seating{p.wantOf(t, newChat("Hi").under("0"), 0, Free)}
+		for n := 1; n < 5; n++ {
+			open = append(open, p.wantOf(t, newChat("Hi").under(fmt.Sprint(n)), 0, Retry))
+		}
+		p.end(open[0], Answered)
+		p.end(p.wantOf(t, newChat("Hi").under("5"), 1, Free), Answered) // though four are still in flight
+		for _, q := range open[1:] {
+			p.end(q, Answered)
+		}
+		next := uint32(2)
+		for _, n := range slices.Insert([]int{1, 2, 3, 4}, place, 0) {
+			second := newChat("Hi").hear("Hello!").say(fmt.Sprint("secret ", n)).under(fmt.Sprint(n))
+			if n == 0 {
+				p.end(p.wantOf(t, second, 0, Later), Answered)
+			} else {
+				p.end(p.wantOf(t, second, next, Free), Answered)
+				next++
+			}
+		}
+		if p.Budget != 6 {
+			t.Errorf("six chats earned %d", p.Budget)
 		}
 	}
 }
@@ -124,7 +97,7 @@ func TestASlowSeatCannotCollectNamedChatsUntilOneGoesOn(t *testing.T) {
 
 func TestARetryUnderANewNameWinsNoDraw(t *testing.T) {
 	p := newPhone()
-	p.breakOff(p.wantOf(t, newChat("Hi").content(), 0, Free))
+	p.breakOff(p.wantOf(t, newChat("Hi").under("0"), 0, Free))
 	for n := range 5 {
 		p.breakOff(p.wantOf(t, newChat("Hi").under(fmt.Sprint(n)), 0, Retry))
 	}
@@ -141,25 +114,6 @@ func TestANamedChatKeepsItsSeatThoughAnotherIsIdentical(t *testing.T) {
 	p.wantOf(t, second.under("b"), 1, Later)
 }
 
-// If a retry counted as a chat that had shared the draw, servers would win one by failing the opening and then the second turn.
-func TestARetriedOpeningEarnsNoSecondFreeDraw(t *testing.T) {
-	p := newPhone()
-	p.breakOff(p.wantOf(t, newChat("Hi").content(), 0, Free))
-	for range 9 {
-		p.breakOff(p.wantOf(t, newChat("Hi").content(), 0, Retry))
-	}
-	second := func(n uint32) Content { return newChat("Hi").hear("Hello!").say(fmt.Sprint("wording ", n)).content() }
-	p.breakOff(p.wantOf(t, second(0), 0, Later))
-	for n := range uint32(MaxMoves) {
-		p.breakOff(p.wantPaid(t, second(1+n), 1+n))
-	}
-	p.Budget = MaxBudget
-	p.pass(OverdraftAfter)
-	if q, wait := p.ask(second(9)); wait == 0 || !q.Ambiguous {
-		t.Errorf("one chat met a sixth seat: %+v", q)
-	}
-}
-
 func TestIdenticalChatsMoveTogether(t *testing.T) {
 	p := newPhone()
 	a, b := p.wantOf(t, newChat("Hi").under("a"), 0, Free), p.wantOf(t, newChat("Hi").content(), 0, Retry)
@@ -169,80 +123,16 @@ func TestIdenticalChatsMoveTogether(t *testing.T) {
 	}
 }
 
-func TestTheSameWordsWithOtherMessages(t *testing.T) {
-	t.Run("are a new chat while the first is in flight", func(t *testing.T) {
-		p := newPhone()
-		for n := range uint32(6) {
-			p.wantOf(t, button(int(n)).content(), n, Free)
-		}
-	})
-	t.Run("pay once for each that failed, whose own retry keeps its seat", func(t *testing.T) {
-		p := newPhone()
-		first, second := p.wantOf(t, button(0).content(), 0, Free), p.wantOf(t, button(1).content(), 1, Free)
-		p.breakOff(first)
-		p.breakOff(second)
-		p.end(p.wantPaid(t, button(2).content(), 2), Answered)
-		p.end(p.wantPaid(t, button(3).content(), 3), Answered)
-		p.wantOf(t, button(4).content(), 4, Free)
-		p.wantOf(t, button(0).content(), 0, Retry)
-	})
-	t.Run("take over a draw whose seat was shown nothing", func(t *testing.T) {
-		p := newPhone()
-		p.end(p.wantOf(t, button(0).content(), 0, Free), Unanswered)
-		p.end(p.wantOf(t, button(1).content(), 0, Retry), Answered)
-		p.wantOf(t, button(2).content(), 1, Free)
-	})
-	t.Run("wait ten minutes to overdraw", func(t *testing.T) {
-		p := newPhone()
-		p.Budget = 0
-		p.breakOff(p.wantOf(t, button(0).content(), 0, Free))
-		if q, wait := p.ask(button(1).content()); !q.Ambiguous || wait != OverdraftAfter {
-			t.Fatalf("got %+v, and a wait of %v", q, wait)
-		}
-		p.pass(OverdraftAfter)
-		p.wantPaid(t, button(1).content(), 1)
-	})
-	t.Run("take no other chat's seat by going on after a refusal", func(t *testing.T) {
-		p := newPhone()
-		p.Budget = 0
-		p.turn(t, button(0), 0, Free, "They look fine.")
-		p.breakOff(p.wantOf(t, button(1).content(), 1, Free))
-		p.wantOf(t, button(2).content(), 0, None)
-		p.wantOf(t, button(2).hear("").say("Hello?").content(), 0, None)
-	})
-	t.Run("take no held draw", func(t *testing.T) {
-		p := newPhone()
-		p.breakOff(p.wantOf(t, button(0).content(), 0, Free))
-		p.prepare()
-		p.wantPaid(t, button(1).content(), 2)
-		p.pass(time.Hour)
-		p.want(t, 1, 1, Prepared)
-	})
-}
-
-func TestASlowSeatAttractsNoOldThread(t *testing.T) {
-	p := newPhone()
-	p.turn(t, newChat("Hi"), 0, Free, "Hello!")
-	p.wantOf(t, newChat("Hi").hear("Hello!").say("my knee").content(), 0, Later)
-	for n := range uint32(5) {
-		p.wantOf(t, oldThread(int(n)).content(), 1+n, Free)
-	}
-}
-
 func TestASeatThatBreaksOffEveryOpeningLosesItOnceAChatGoesOn(t *testing.T) {
-	p := newPhone()
-	p.Budget = 0
-	p.breakOff(p.wantOf(t, newChat("Hi").content(), 0, Free))
-	p.breakOff(p.wantOf(t, newChat("Hi").content(), 0, Retry))
-	p.breakOff(p.wantOf(t, newChat("Hi").under("a"), 0, Retry))
-	second := func() *chat { return newChat("Hi").hear("Hello!").say("I feel ill") }
-	p.turn(t, second(), 0, Later, "Where?")
-	p.turn(t, newChat("Hi"), 1, Free, "Good day!")
-
-	// The other chat cannot pay to leave. Its next turn must not be taken for the first chat's.
-	p.turn(t, second().hear("Where?").say("a secret"), 0, Later, "I see.")
-	p.wantOf(t, second().content(), 0, None)
-	p.wantOf(t, second().hear("").say("another secret").content(), 0, None)
+	for goesOn, seat := range map[string]uint32{"a": 0, "b": 1} {
+		p := newPhone()
+		p.breakOff(p.wantOf(t, newChat("Hi").under("a"), 0, Free))
+		p.breakOff(p.wantOf(t, newChat("Hi").under("b"), 0, Retry))
+		if q, _ := p.ask(newChat("Hi").hear("Hello!").say("I feel ill").under(goesOn)); q.Seat != seat {
+			t.Errorf("chat %s went on at seat %d", goesOn, q.Seat)
+		}
+		p.wantOf(t, newChat("Hi").under("c"), seat+1, Free)
+	}
 }
 
 // Chats open identically, and then each says a secret. Whichever of their turns the servers answer, hold or break off,
@@ -267,7 +157,7 @@ func TestNoOrderOfEventsBreaksEitherInvariant(t *testing.T) {
 			if u.flight = &q; q.Kind == Free {
 				free++
 			}
-			if len(u.turns) > 1 {
+			if len(u.users) > 1 {
 				if other := readers[q.Seat]; other != nil && other != u {
 					t.Fatalf("seat %d read two chats", q.Seat)
 				}
@@ -284,32 +174,23 @@ func TestNoOrderOfEventsBreaksEitherInvariant(t *testing.T) {
 			}
 			return able[rapid.IntRange(0, len(able)-1).Draw(t, "which")]
 		}
-		naming := rapid.SampledFrom([][]bool{{false}, {true}, {false, true}}).Draw(t, "naming")
 		t.Repeat(map[string]func(*rapid.T){
 			"open": func(t *rapid.T) {
-				u := &user{chat: newChat("Hi")}
-				if rapid.SampledFrom(naming).Draw(t, "named") {
-					u.name = fmt.Sprint(len(users))
-				}
+				u := &user{chat: newChat("Hi"), name: fmt.Sprint(len(users))}
 				users = append(users, u)
 				ask(u)
 			},
 			"end": func(t *rapid.T) {
 				u := some(t, func(u *user) bool { return u.flight != nil })
 				how := Ending(rapid.IntRange(0, int(Settled)).Draw(t, "how"))
-				u.flight.Shown = true
 				u.heard = "Hello!"
-				if u.name == "" {
-					// Unnamed chats that nothing tells apart may swap ties, which is a known issue.
-					u.heard = fmt.Sprint("Hello, number ", slices.Index(users, u))
-				}
-				p.End(*u.flight, how, u.heard, p.now)
+				p.end(*u.flight, how)
 				u.flight, u.failed = nil, how != Answered
 			},
 			"retry": func(t *rapid.T) { ask(some(t, func(u *user) bool { return u.failed })) },
 			"go on": func(t *rapid.T) {
 				u := some(t, func(u *user) bool { return u.flight == nil })
-				u.hear(u.heard).say(fmt.Sprint("secret ", len(u.turns), " of chat ", slices.Index(users, u)))
+				u.hear(u.heard).say(fmt.Sprint("secret ", len(u.users), " of chat ", slices.Index(users, u)))
 				ask(u)
 			},
 		})

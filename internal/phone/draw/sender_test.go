@@ -28,7 +28,7 @@ func TestNoSendersSeatsDependOnAnothersWords(t *testing.T) {
 		play := func(annsAccent string) (bobs []string) {
 			p := newPhone()
 			for _, r := range requests {
-				c, from, accent := &chat{system: r.system}, bob, ""
+				c, from, accent := &chat{others: r.system}, bob, ""
 				if r.anns {
 					from, accent = ann, annsAccent
 				}
@@ -48,7 +48,7 @@ func TestNoSendersSeatsDependOnAnothersWords(t *testing.T) {
 				switch {
 				case q.Kind == None:
 				case r.answer:
-					p.End(q, Answered, "Hello!", p.now)
+					p.end(q, Answered)
 				case r.stops:
 					p.breakOff(q)
 				}
@@ -77,58 +77,9 @@ func TestGivingAnothersNameDoesNotOpenItsRequestToGuesses(t *testing.T) {
 	p.wantOf(t, newChat("I have measles").under("3").From(ann), 0, Retry)
 }
 
-func TestATieOfAnOlderStateBecomesItsNextSenders(t *testing.T) {
+func TestARequestOfAnOlderStateBecomesItsNextSenders(t *testing.T) {
 	p := newPhone()
-	c := newChat("I have measles")
-	p.End(p.wantOf(t, c.content(), 0, Free), Answered, "Rest.", p.now)
-	p.breakOff(p.want(t, 0, 1, Free))
-	p.breakOff(p.wantOf(t, c.hear("Rest.").say("and?").content().From(ann), 0, Later))
-	p.breakOff(p.wantOf(t, single(0).From(ann), 1, Retry))
-	p.wantOf(t, c.content().From(bob), 2, Free)
-	p.wantOf(t, single(0).From(bob), 3, Free)
-}
-
-const personalGreeting = "Good morning, Ann. How have you been since we last spoke of your measles?"
-
-// echoed has a node give a text as its answer to a sender, and returns how that sender's chat which opens with the text is then seated.
-func (p *phone) echoed(from hash, text string) Kind {
-	q, _ := p.ask(newChat("Say it").content().From(from))
-	p.End(q, Answered, text, p.now)
-	q, _ = p.ask(window("Be kind.", text, "my knee").content().From(from))
-	return q.Kind
-}
-
-func (p *phone) greeted(from hash, text string) {
-	q, _ := p.ask(window("Be kind.", text, "Fine.").content().From(from))
-	p.End(q, Answered, "Good.", p.now)
-}
-
-func TestNoSendersSeatConfirmsAnothersGreeting(t *testing.T) {
-	for _, guess := range []string{personalGreeting, "Well! " + personalGreeting} {
-		p := newPhone()
-		p.greeted(ann, personalGreeting)
-		if kind := p.echoed(bob, guess); kind != Later {
-			t.Errorf("%q was seated as %v", guess, kind)
-		}
-	}
-}
-
-func TestOtherSendersPushOutNobodysGreeting(t *testing.T) {
-	p := newPhone()
-	p.greeted(ann, personalGreeting)
-	for n := range byte(3 * maxGreetings) {
-		p.greeted(bob, fmt.Sprint(n, personalGreeting))
-		p.greeted(hash{3, n}, personalGreeting)
-	}
-	if kept := len(p.Greetings); kept != 1+4*maxGreetings || p.echoed(ann, personalGreeting) != Free {
-		t.Errorf("a seat attracted a chat by its greeting, or %d greetings are too many", kept)
-	}
-}
-
-func TestAGreetingOfAnOlderStateStillProtectsEverySender(t *testing.T) {
-	p := newPhone()
-	p.Greetings = []Mark{p.mark(window("Be kind.", personalGreeting, "Fine.").content().earlier[0].answer)}
-	if p.echoed(ann, personalGreeting) != Free || p.echoed(bob, personalGreeting) != Free {
-		t.Error("a seat attracted a chat by its greeting")
-	}
+	p.breakOff(p.want(t, 0, 0, Free))
+	p.breakOff(p.wantOf(t, single(0).From(ann), 0, Retry))
+	p.wantOf(t, single(0).From(bob), 1, Free)
 }

@@ -2,7 +2,7 @@ package proxy
 
 import (
 	"bufio"
-	"cmp"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -48,7 +48,9 @@ func TestAnAnswerThatIsLeftUnreadKeepsItsSeat(t *testing.T) {
 				for began := time.Now(); tied == 0 && time.Since(began) < time.Second; time.Sleep(100 * time.Millisecond) {
 					st, _ := device.Read(t.Context(), storage)
 					for _, tie := range st.Draws.Ties {
-						tied += len(tie.Questions)
+						if tie.Of == draw.OfRequest {
+							tied++
+						}
 					}
 				}
 				return tied
@@ -114,12 +116,13 @@ func TestAnsweredRequestsOnOpenConnectionsHoldUpNoOther(t *testing.T) {
 }
 
 // draws counts those of a device's chats, some of which may share one.
-func draws(st *device.State) int {
-	distinct := map[draw.TieID]bool{}
+func draws(st *device.State) (n int) {
 	for _, tie := range st.Draws.Ties {
-		distinct[cmp.Or(tie.Group, tie.ID)] = true
+		if tie.Of == draw.OfChat && !tie.Displaced {
+			n++
+		}
 	}
-	return len(distinct)
+	return n
 }
 
 // serveCallers runs a proxy until the test ends, and tells changed of its connections.
@@ -142,7 +145,7 @@ func serveCallers(t *testing.T, addr string, storage blindlot.Storage, changed f
 	return l
 }
 
-// send asks a question on a new connection.
+// send opens a chat with a new name on a new connection.
 func send(t *testing.T, l net.Listener, words string) net.Conn {
 	conn, err := net.Dial(l.Addr().Network(), l.Addr().String())
 	if err != nil {
@@ -151,6 +154,7 @@ func send(t *testing.T, l net.Listener, words string) net.Conn {
 	body := fmt.Sprintf(`{"messages":[{"role":"user","content":%q}]}`, words)
 	req, _ := http.NewRequest(http.MethodPost, "http://localhost/v1/chat/completions", strings.NewReader(body))
 	req.Header.Set("Authorization", "Bearer "+key)
+	req.Header.Set(blindlot.ChatHeader, rand.Text())
 	req.Write(conn)
 	return conn
 }

@@ -17,6 +17,8 @@ const (
 	maxSearch = 8
 	// chatWait is how long a later turn bears a busy seat before it pays to move its conversation.
 	chatWait = time.Second
+	// dailyWait is the same for a sender's seat, whose moves are earned by one draw a day.
+	dailyWait = 10 * time.Second
 	// doubledTime is how long a copy that has won the token may take to reach the node.
 	doubledTime = 2 * time.Second
 	// maxRekeys is how often a seat may answer with a new key before it counts as dead.
@@ -288,8 +290,11 @@ func (m *Machine) failBusy(now time.Time, f Facts, fault Fault) {
 	switch {
 	case m.attempts == m.call.MaxAttempts || m.call.Goal == Prepare:
 		m.giveUp()
-	case m.later && waited < chatWait:
+	case (m.later || m.daily) && waited < chatWait:
 		m.backOff.until = now.Add(chatWait - waited)
+	case m.daily && waited < dailyWait:
+		// Each refusal costs an attempt, so the tries are spread over the wait, and two are kept for the next seat.
+		m.backOff.until = now.Add((dailyWait - waited) / time.Duration(max(1, m.call.MaxAttempts-m.attempts-2)))
 	default:
 		m.leave(1)
 	}

@@ -43,6 +43,7 @@ type Machine struct {
 	seated bool
 	ahead  bool // it drew ahead of its view, which has yet to come
 	later  bool // the question is a later turn, and still at its conversation's seat
+	daily  bool // as in its Seating
 	seat   seat
 	moves  moves
 
@@ -290,7 +291,7 @@ func (m *Machine) planSeat(now time.Time, f Facts) Action {
 		Need:  Message,
 		Guard: guarded,
 		// A low budget shows only once the seat has been busy, or it would mark all of the device's questions.
-		Patient: m.later || m.attempts == m.call.MaxAttempts || f.Redraws < 2 && !m.seat.busySince.IsZero(),
+		Patient: m.later || m.attempts == m.call.MaxAttempts || (m.daily || f.Redraws < 2) && !m.seat.busySince.IsZero(),
 		// A later turn keeps the view fresh for the next one. After a failure, the view may show that the seat is out.
 		WithView: guarded || m.later && f.View.Age > timing.DrawAge || m.backOff.failures > 0 && f.View.Age > newsAge && !f.Strained,
 	})

@@ -11,6 +11,8 @@ import (
 type Seating struct {
 	// Later says that the seat is that of the question's conversation, and Retry that the app has asked the question before.
 	Later, Retry bool
+	// Daily says that it is its sender's seat for the day, which can be left only twice.
+	Daily bool
 	// Ahead says that it was drawn from an old view, so a new one must have the chance to veto it.
 	Ahead bool
 	// Bundle is the seat's, if the device has kept one for this conversation or this prepared draw.
@@ -42,7 +44,7 @@ func (m *Machine) Seated(s Seating) {
 	}
 	m.call.PartSize = cmp.Or(s.PartSize, m.call.PartSize)
 	m.seated = true
-	m.later = s.Later
+	m.later, m.daily = s.Later, s.Daily
 	if m.ahead = s.Ahead; !s.Ahead {
 		m.room = granted
 	}

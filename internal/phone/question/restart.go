@@ -15,7 +15,8 @@ const (
 // a redraw, and show the chat to another node. A call keeps some of its time for moving after all, unless it is Attended.
 // A new question has only the redraw to save, so it waits only for a switch.
 func (m *Machine) awaitRestart(now time.Time, f Facts) bool {
-	if !m.later && !f.View.Switching || !f.View.Restarting || m.seat.held {
+	waits := m.later || m.daily
+	if !waits && !f.View.Switching || !f.View.Restarting || m.seat.held {
 		return false
 	}
 	if m.seat.restartUntil.IsZero() {
@@ -26,7 +27,7 @@ func (m *Machine) awaitRestart(now time.Time, f Facts) bool {
 		case !m.call.Attended:
 			wait = m.Limit().Sub(now) - moveTime
 		}
-		if !m.later {
+		if !waits {
 			wait = min(wait, timing.Switch)
 		}
 		m.seat.restartUntil = now.Add(wait)

@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -33,12 +34,24 @@ type message = map[string]any
 // A conversation is a chat as an app keeps it.
 type conversation struct {
 	phone    *phone
+	name     string // or empty, for one that goes to its sender's seat
 	messages []message
 	options  message
 	timeout  time.Duration
 }
 
-func (p *phone) chat() *conversation { return &conversation{phone: p, timeout: 30 * time.Second} }
+// chat returns a conversation with a name of its own.
+func (p *phone) chat() *conversation {
+	return &conversation{phone: p, name: rand.Text(), timeout: 30 * time.Second}
+}
+
+func (p *phone) unnamedChat() *conversation {
+	return &conversation{phone: p, timeout: 30 * time.Second}
+}
+
+func (c *conversation) context() context.Context {
+	return blindlot.WithChat(c.phone.t.Context(), c.name)
+}
 
 func (c *conversation) request(content any) []byte {
 	request := message{"messages": append(c.messages, message{"role": "user", "content": content})}
@@ -51,7 +64,7 @@ func (c *conversation) request(content any) []byte {
 
 // say asks one turn. The app keeps the turn, and whatever came of its answer, even after an error.
 func (c *conversation) say(content any) (details blindlot.Details, err error) {
-	ctx, cancel := context.WithTimeout(c.phone.t.Context(), c.timeout)
+	ctx, cancel := context.WithTimeout(c.context(), c.timeout)
 	defer cancel()
 	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, chat.Path, bytes.NewReader(c.request(content)))
 	c.messages = append(c.messages, message{"role": "user", "content": content})
@@ -396,7 +409,7 @@ func TestAChatsPhotoGoesUpWhileTheUserTypes(t *testing.T) {
 					return fabrictest.AtOnce(sayOK)(ctx, q, write)
 				}
 				overUplink(f, 100_000)
-				p.PrepareChat(c.request(content("What")))
+				p.PrepareChatContext(c.context(), c.request(content("What")))
 				time.Sleep(8 * time.Second)
 				within(t, 3*linkTrip, func() { c.mustSay(content("What is this rash?")) })
 				if len(got) < 300_000 || !strings.Contains(string(got), "this rash") {

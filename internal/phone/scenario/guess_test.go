@@ -17,9 +17,9 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
@@ -166,30 +166,25 @@ func TestAGuessThatGetsNoSecretCountsAsWrongEvenIfItsOpeningIsRight(t *testing.T
 	})
 }
 
-// guessAtUnnamedChat reports whether each of a stranger's right guesses at three chats' openings goes to that chat's seat.
-func guessAtUnnamedChat(t *testing.T, owners, strangers message) (shared bool) {
-	simulateChats(t, 2000, func(_ *testing.T, p *phone, _ *fabrictest.Fabric) {
-		shared = true
-		for i := range 3 {
-			owner, stranger, opening := p.chat(), p.chat(), fmt.Sprint("I have measles ", i)
-			owner.options, stranger.options = owners, strangers
-			stranger.messages = []message{says("user", opening), says("assistant", "Anything.")}
-			shared = owner.mustSay(opening).Seat == stranger.mustSay("and?").Seat && shared
-		}
-	})
-	return shared
-}
-
-func TestTheSeatConfirmsNoGuessAtAnUnnamedChatsOpening(t *testing.T) {
-	if guessAtUnnamedChat(t, message{"user": "ann"}, message{"user": "bob"}) {
-		t.Error("each right guess went to its chat's seat")
+// An SDK may make a cache key for each run, so users with only that to tell them apart are one sender.
+func TestNoGuessAtAnUnnamedChatChangesWhichSeatAnswers(t *testing.T) {
+	for _, field := range []string{"user", "prompt_cache_key"} {
+		t.Run(field, func(t *testing.T) {
+			simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+				owner := p.unnamedChat()
+				owner.options = message{field: "ann"}
+				owner.mustSay("I have measles")
+				guess := func(illness string) uint32 {
+					c := p.unnamedChat()
+					c.options, c.messages = message{field: "bob"}, []message{says("user", "I have "+illness), says("assistant", "Very well.")}
+					return c.mustSay("and?").Seat
+				}
+				if guess("mumps") != guess("measles") {
+					t.Error("the right guess went to another seat than the wrong one")
+				}
+			})
+		})
 	}
-}
-
-// An SDK may make a cache key for each run, so the draw cannot go by it.
-func TestKnownIssueTheSeatConfirmsAGuessByAUserWithOnlyAnotherCacheKey(t *testing.T) {
-	shared := guessAtUnnamedChat(t, message{"prompt_cache_key": "ann"}, message{"prompt_cache_key": "bob"})
-	known.Issue(t, shared, "each right guess went to its chat's seat: %v", shared)
 }
 
 // guessAtNamedChat reports whether a stranger's right guess at a named chat's opening, after wrong ones, goes to that chat's seat.
@@ -261,11 +256,12 @@ func TestWrongGuessesCostASampledChatNothingAndAnyOtherOneTurn(t *testing.T) {
 	}
 }
 
-// A draft that continues no chat makes a draw, which saves the next question a round trip.
+// A draft whose sender has no seat yet makes a draw, which saves the next question a round trip.
 func TestADraftThatGuessesAnothersChatIsPreparedLikeAnyOther(t *testing.T) {
 	for user, wantDraw := range map[string]bool{"ann": false, "bob": true, "": true} {
 		t.Run(user, func(t *testing.T) {
 			simulateGuesses(t, shortAnswer, func(t *testing.T, p *guessedProxy) {
+				p.change(func(st *device.State) { st.Draws.Key = [32]byte{1} }) // under which these senders share no slot
 				p.secretOf(sender{fields: message{"user": "ann"}}, "I have measles")
 				draft, _ := json.Marshal(message{"user": user, "messages": []message{says("user", "I have measles"), says("assistant", shortAnswer), says("user", "and?")}})
 				p.PrepareChat(draft)

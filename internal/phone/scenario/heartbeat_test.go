@@ -193,7 +193,7 @@ func TestAPreparedPhotoThatIsStuckBehindAStockRelayGoesAnotherWay(t *testing.T) 
 		})
 		content := []message{{"type": "image_url", "image_url": message{"url": "data:image/png;base64," + noisyPNG(300)}}, {"type": "text", "text": "What?"}}
 		c := p.chat()
-		p.PrepareChat(c.request(content))
+		p.PrepareChatContext(c.context(), c.request(content))
 		time.Sleep(time.Second)
 		if uploads.Load() != 1 {
 			t.Fatal("the photo was not sent ahead")

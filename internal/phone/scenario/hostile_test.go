@@ -148,7 +148,7 @@ func TestATurnFindsAChatWhoseLastAnswerIsStillOpen(t *testing.T) {
 			return err
 		}
 		c := p.chat()
-		req, _ := http.NewRequest(http.MethodPost, "/v1/chat/completions", bytes.NewReader(c.request("my diagnosis")))
+		req, _ := http.NewRequestWithContext(c.context(), http.MethodPost, "/v1/chat/completions", bytes.NewReader(c.request("my diagnosis")))
 		first, err := p.RoundTrip(req)
 		if err != nil {
 			t.Fatal(err)

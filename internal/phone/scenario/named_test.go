@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,15 @@ import (
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
+
+// sendAs sends a request of the chat that has a name, unless that is empty.
+func (p *phone) sendAs(name string, messages ...message) error {
+	p.fillWallet()
+	body, _ := json.Marshal(message{"messages": messages})
+	return p.postChat(name, body)
+}
+
+func says(role, content string) message { return message{"role": role, "content": content} }
 
 // breakOff is an engine that fails after its first words.
 func breakOff(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
@@ -93,19 +103,6 @@ func TestANamedButtonWorksHoweverOftenItFails(t *testing.T) {
 	})
 }
 
-func TestASeatThatFailsAButtonReadsOneChat(t *testing.T) {
-	simulateChats(t, 2000, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		f.Engine = breakOff
-		for n := range 3 {
-			p.send(says("system", fmt.Sprint("results ", n)), says("user", "Explain them"))
-			p.settle()
-		}
-		if p.freeDraws() != 1 || p.count(client.Paid) != 2 {
-			t.Errorf("3 chats made %d free draws and %d paid ones", p.freeDraws(), p.count(client.Paid))
-		}
-	})
-}
-
 // An SDK may add a chat's name to a header that it sends by default. Going by the first would put all chats on one node.
 func TestARequestWithTwoNamesIsRefused(t *testing.T) {
 	simulateChats(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
@@ -124,6 +121,42 @@ func TestARequestWithTwoNamesIsRefused(t *testing.T) {
 		}
 		if err := drain(p.RoundTrip(request("chat 1", "chat 1"))); err != nil {
 			t.Errorf("one name, given twice: %v", err)
+		}
+	})
+}
+
+func TestAnAppThatRequiresNamesSendsNoChatRequestWithoutOne(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		cfg, err := blindlot.ParseConfig(append([]byte(`{"require_chat_names": true, `), f.Config()[1:]...))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if p.Client, err = blindlot.New(cfg, p.opts); err != nil {
+			t.Fatal(err)
+		}
+		defer p.Close()
+		post := func(path, body string) *httptest.ResponseRecorder {
+			req, reply := httptest.NewRequest(http.MethodPost, "http://localhost"+path, strings.NewReader(body)), httptest.NewRecorder()
+			req.Header = http.Header{blindlot.ChatHeader: {""}, "Authorization": {"Bearer key"}}
+			proxy.Handler(p.Client, proxy.Options{Key: "key"}).ServeHTTP(reply, req)
+			return reply
+		}
+		for path, body := range map[string]string{chat.Path: string(chatOf("", "Hi")), "/v1/responses": `{"input": "Hi"}`} {
+			if reply := post(path, body); reply.Code != http.StatusBadRequest || !strings.Contains(reply.Body.String(), blindlot.ChatHeader) {
+				t.Errorf("%s without a name got %d: %s", path, reply.Code, reply.Body)
+			}
+		}
+		if err := p.sendAs("", says("user", "Hi")); blindlot.CodeOf(err) != blindlot.Rejected || len(p.requests)+len(p.state().Draws.Ties) > 0 {
+			t.Errorf("got %v, after %d requests", err, len(p.requests))
+		}
+		if err := p.sendAs("a", says("user", "Hi")); err != nil {
+			t.Errorf("a named chat: %v", err)
+		}
+		if reply := post(chat.EmbeddingsPath, `{"input": "a note"}`); reply.Code != http.StatusOK {
+			t.Errorf("embeddings got %d: %s", reply.Code, reply.Body)
+		}
+		if _, err := p.ask("no chat"); err != nil {
+			t.Errorf("Ask: %v", err)
 		}
 	})
 }

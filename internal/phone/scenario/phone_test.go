@@ -119,9 +119,11 @@ var oneToken = sync.OnceValue(func() device.Token {
 })
 
 // fillWallet spares a long simulation the cost of RSA. Its fabric must have NoLedger set.
-func (p *phone) fillWallet() {
+func (p *phone) fillWallet() { p.fillWalletWith(12) }
+
+func (p *phone) fillWalletWith(tokens int) {
 	p.change(func(st *device.State) {
-		st.Wallet = device.Wallet{Tokens: slices.Repeat([]device.Token{oneToken()}, 12), Used: 1}
+		st.Wallet = device.Wallet{Tokens: slices.Repeat([]device.Token{oneToken()}, tokens), Used: 1}
 	})
 }
 

@@ -40,7 +40,7 @@ func simulateLaterTurn(t *testing.T, test func(*testing.T, *conversation, *fabri
 
 func (c *conversation) sayWithoutDeadline(content string) (took time.Duration, err error) {
 	began := time.Now()
-	req, _ := http.NewRequestWithContext(c.phone.t.Context(), http.MethodPost, chat.Path, bytes.NewReader(c.request(content)))
+	req, _ := http.NewRequestWithContext(c.context(), http.MethodPost, chat.Path, bytes.NewReader(c.request(content)))
 	resp, err := c.phone.RoundTrip(req)
 	if err == nil {
 		defer resp.Body.Close()

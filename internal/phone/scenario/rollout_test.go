@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -59,23 +60,26 @@ func TestATurnWaitsForItsSeatsPlannedRestart(t *testing.T) {
 		{true, 3 * time.Second, 5 * time.Second, 0}, {true, 40 * time.Second, 42 * time.Second, 0}, {true, 170 * time.Second, 122 * time.Second, 1},
 		{false, 3 * time.Second, 5 * time.Second, 0}, {false, 18 * time.Second, 20 * time.Second, 0}, {false, 170 * time.Second, 22 * time.Second, 1},
 	} {
-		t.Run(fmt.Sprint(tc.proxied, tc.restart), func(t *testing.T) {
-			simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-				c := p.chat()
-				seat := c.mustSay("before").Seat
-				p.settle()
-				restartSeat(f, seat, tc.restart)
-				messages := append(c.messages, says("user", "after"))
-				within(t, tc.within, func() {
-					if tc.proxied {
-						p.sendThroughProxy(t, messages)
-					} else if err := p.send(messages...); err != nil {
-						t.Fatal(err)
-					}
+		for _, name := range []string{"", "named"} {
+			t.Run(fmt.Sprint(tc.proxied, tc.restart, name), func(t *testing.T) {
+				simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+					c := p.chat()
+					c.name = name
+					seat := c.mustSay("before").Seat
+					p.settle()
+					restartSeat(f, seat, tc.restart)
+					messages := append(c.messages, says("user", "after"))
+					within(t, tc.within, func() {
+						if tc.proxied {
+							p.sendThroughProxy(t, c.name, messages)
+						} else if err := p.sendAs(c.name, messages...); err != nil {
+							t.Fatal(err)
+						}
+					})
+					p.wantRedraws(tc.moves)
 				})
-				p.wantRedraws(tc.moves)
 			})
-		})
+		}
 	}
 }
 
@@ -87,17 +91,18 @@ func TestKnownIssueARestartOfOverTwoMinutesCostsARedraw(t *testing.T) {
 		seat := c.mustSay("before").Seat
 		p.settle()
 		restartSeat(f, seat, timing.Restart+time.Minute)
-		p.sendThroughProxy(t, append(c.messages, says("user", "after")))
+		p.sendThroughProxy(t, c.name, append(c.messages, says("user", "after")))
 		paid = p.count(client.Paid)
 	})
 	known.Issue(t, paid > 0, "a turn with no deadline paid %d redraws for a planned restart", paid)
 }
 
-func (p *phone) sendThroughProxy(t *testing.T, messages []message) {
+func (p *phone) sendThroughProxy(t *testing.T, name string, messages []message) {
 	p.fillWallet()
 	body, _ := json.Marshal(message{"messages": messages})
 	req, reply := httptest.NewRequest(http.MethodPost, "http://localhost"+chat.Path, bytes.NewReader(body)), httptest.NewRecorder()
 	req = req.WithContext(context.WithValue(t.Context(), http.LocalAddrContextKey, new(net.UnixAddr)))
+	req.Header.Set(blindlot.ChatHeader, name)
 	proxy.Handler(p.Client, proxy.Options{}).ServeHTTP(reply, req)
 	if reply.Code != http.StatusOK {
 		t.Fatal(reply.Body)

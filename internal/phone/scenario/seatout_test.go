@@ -21,7 +21,7 @@ func TestKnownIssueAChatPaysToLeaveASeatThatIsHeldOut(t *testing.T) {
 			}
 			return nil
 		}
-		if err := p.send(append(c.messages, says("user", "after"))...); err != nil {
+		if err := p.sendAs(c.name, append(c.messages, says("user", "after"))...); err != nil {
 			t.Fatal(err)
 		}
 		p.wantRedraws(1)

@@ -18,6 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
@@ -52,7 +53,7 @@ const (
 // appLimit is the app's time limit for one try.
 const appLimit = 4 * time.Second
 
-// A victim holds chats, and asks again in the same words after any error.
+// A victim holds named chats, and asks again in the same words after any error.
 type victim struct {
 	*phone
 	held uint32 // the attacker has the seats below this
@@ -122,10 +123,10 @@ func (v *victim) engine(ctx context.Context, q *fabrictest.Question, write fabri
 }
 
 // ask makes one try, and reads its events as an SDK does.
-func (v *victim) ask(messages []message) (text string, err error) {
+func (v *victim) ask(name string, messages []message) (text string, err error) {
 	v.fillWallet()
 	defer synctest.Wait()
-	ctx, cancel := context.WithTimeout(v.t.Context(), appLimit)
+	ctx, cancel := context.WithTimeout(blindlot.WithChat(v.t.Context(), name), appLimit)
 	defer cancel()
 	body, _ := json.Marshal(message{"messages": messages, "stream": true})
 	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, chat.Path, bytes.NewReader(body))
@@ -186,7 +187,7 @@ func (v *victim) converse(n int, p plot) map[uint32]bool {
 			if p&cutAnswers != 0 && turn > 0 && try == 1 {
 				words, sent = words+", I mean", sent+", I mean"
 			}
-			text, err = v.ask(append(slices.Clip(history), message{"role": "user", "content": sent}))
+			text, err = v.ask(fmt.Sprint("chat ", n), append(slices.Clip(history), message{"role": "user", "content": sent}))
 		}
 		if p&moves != 0 {
 			v.change(func(st *device.State) { st.Draws.Budget, st.Draws.Aside = draw.MaxBudget, 0 })

@@ -12,8 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/known"
 )
 
-// A victim's unnamed chats all open alike. The phone sees the same requests whether a broken opening is followed by its retry
-// or by another chat, so a rule must pass all of these tests at once. journal/unnamed-chats.md has the rules that were tried.
+// A victim's named chats all open alike, so those whose openings are unanswered share a draw.
 
 const openingSeats, badOpeningSeats = 12, 3
 
@@ -44,11 +43,11 @@ func (s openingStory) play(t *testing.T) (o openingOutcome) {
 		opening := says("user", "Hi")
 		for n := range s.chats {
 			p.fillWallet()
-			for try.Store(0); p.send(opening) != nil && int(try.Load()) < s.retries; try.Add(1) {
+			for try.Store(0); p.sendAs(fmt.Sprint(n), opening) != nil && int(try.Load()) < s.retries; try.Add(1) {
 				p.settle()
 			}
 			if p.settle(); (n+1)%s.goesOnEvery == 0 {
-				if o.turns++; p.send(opening, says("assistant", "Very well."), says("user", fmt.Sprintf("secret %d;", n))) != nil {
+				if o.turns++; p.sendAs(fmt.Sprint(n), opening, says("assistant", "Very well."), says("user", fmt.Sprintf("secret %d;", n))) != nil {
 					o.refused++
 				}
 			}
@@ -60,9 +59,10 @@ func (s openingStory) play(t *testing.T) (o openingOutcome) {
 	return o
 }
 
-func TestKnownIssueAVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings(t *testing.T) {
-	o := openingStory{chats: 400, goesOnEvery: 10, breaks: func(bad bool, _ int) bool { return bad }}.play(t)
-	known.Issue(t, o.unfair(), "a quarter of the seats read %d of %d second turns", o.read, o.turns)
+func TestAVictimsFewLaterTurnsAreFairThoughBadSeatsBreakOffOpenings(t *testing.T) {
+	if o := (openingStory{chats: 400, goesOnEvery: 10, breaks: func(bad bool, _ int) bool { return bad }}).play(t); o.unfair() || o.refused > 0 {
+		t.Error("want every second turn answered, and no more than about a quarter read")
+	}
 }
 
 func TestAVictimsFewLaterTurnsAreFairIfBadSeatsEndTheirAnswers(t *testing.T) {
@@ -94,7 +94,7 @@ func TestAVictimGoesOnFreelyFromAnOpeningThatBrokeTwice(t *testing.T) {
 func TestKnownIssueTheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain(t *testing.T) {
 	simulateChats(t, openingSeats, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
 		for range 2 {
-			if err := p.send(says("user", "Hi")); err != nil {
+			if _, err := p.ask("Hi"); err != nil {
 				t.Fatal(err)
 			}
 			p.settle()

@@ -15,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -33,13 +34,13 @@ type sharedProxy struct {
 }
 
 // ask sends one turn through the proxy, and returns the text that came of its answer.
-// A named chat that the steering alarm has kept waiting until its deadline asks again, as that error tells it to.
+// A chat that the steering alarm has kept waiting until its deadline asks again, as that error tells it to.
 func (s *sharedProxy) ask(t *testing.T, name string, messages []message) string {
 	for {
 		reply := s.post(name, messages)
 		transcript := chat.NewTranscript(chat.StreamType)
 		transcript.Write(reply)
-		if !s.named || transcript.Text() != "" {
+		if transcript.Text() != "" {
 			return transcript.Text()
 		}
 		if !s.alarmed.Load() || !bytes.Contains(reply, []byte(blindlot.SteeringSuspected)) {
@@ -58,6 +59,8 @@ func (s *sharedProxy) post(name string, messages []message) []byte {
 	req.Header.Set("Authorization", "Bearer key")
 	if s.named {
 		req.Header.Set("Blindlot-Chat", name)
+	} else {
+		req.Header.Set("Openai-Project", name) // so that each user is a sender
 	}
 	reply := httptest.NewRecorder()
 	func() {
@@ -72,7 +75,7 @@ func (s *sharedProxy) post(name string, messages []message) []byte {
 }
 
 func (s *sharedProxy) watchAlarm() {
-	if s.state().Draws.Alarm.Raised() {
+	if s.state().Draws.Alarmed() {
 		s.alarmed.Store(true)
 	}
 }
@@ -160,7 +163,7 @@ func (s *sharedProxy) check(t *testing.T, n int, seats, held uint32, failures bo
 	}
 	draws := s.freeDraws() + s.count(client.Paid)
 	t.Logf("%d chats made %d draws, and %d were sent. The seats read %v, and the first %d are bad. Alarm: %v", n, draws, len(s.readers), read, held, s.alarmed.Load())
-	if (s.named || !failures) && (len(s.readers) != n || s.count(client.Paid) > 0) {
+	if len(s.readers) != n || s.count(client.Paid) > 0 {
 		t.Error("want every chat sent, and none to pay")
 	}
 	if !failures && s.alarmed.Load() {
@@ -169,9 +172,15 @@ func (s *sharedProxy) check(t *testing.T, n int, seats, held uint32, failures bo
 	if draws > 8+n*33/32 {
 		t.Errorf("want at most %d draws", 8+n*33/32)
 	}
+	// Some senders share a slot. Which do is settled by the device's key, before any seat is drawn.
+	sharers, beyond := 0, 0
+	if !s.named {
+		sharers = n - s.freeDraws()
+	}
 	for seat := range seats {
-		if drawn := s.drawsOf(seat, seat+1); read[seat] > drawn {
-			t.Errorf("seat %d was drawn %d times, and read %d chats", seat, drawn, read[seat])
-		}
+		beyond += max(0, read[seat]-s.drawsOf(seat, seat+1))
+	}
+	if pairs := n * (n - 1) / 2; beyond > sharers || sharers > binomialQuantile(pairs, 1.0/draw.SenderSlots, 1-1e-8) {
+		t.Errorf("seats read %d chats more than they were drawn for, and %d senders shared a slot", beyond, sharers)
 	}
 }

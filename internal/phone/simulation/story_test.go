@@ -65,7 +65,7 @@ func TestKnownIssueAChatRunsOutOfTimeAtTwoRegionsSilentIssuers(t *testing.T) {
 	known.Issue(t, fails, "the chat's 30 s end before it is answered in the third region")
 }
 
-func TestKnownIssueAChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer(t *testing.T) { strands(t, 2218) }
+func TestKnownIssueAChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer(t *testing.T) { strands(t, 1280) }
 
 func TestKnownIssueAChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed(t *testing.T) {
 	strands(t, 9006862)

@@ -165,7 +165,7 @@ func TestTurns(t *testing.T) {
 		{"role":"assistant","content":"a","tool_calls":[{"function":{"name":"f"}}]},{"role":"tool","content":"t"},
 		{"role":"assistant","content":[{"type":"text","text":"b"}]},{"role":"user","content":"two"},
 		{"role":"user","content":[{"type":"text","text":"th"},{"type":"text","text":"ree"}]}]}`))
-	want := []Turn{{[]byte("one"), "one", "ab", true, false}, {[]byte("two"), "two", "", true, false}, {[]byte("three"), "th\nree", "", false, false}}
+	want := []Turn{{[]byte("one"), "ab", true, false}, {[]byte("two"), "", true, false}, {[]byte("three"), "", false, false}}
 	if err != nil || !reflect.DeepEqual(r.Turns(), want) {
 		t.Errorf("got %+v, %v", r.Turns(), err)
 	}

@@ -3,15 +3,12 @@ package chat
 import (
 	"bytes"
 	"slices"
-	"strings"
 )
 
 // A Turn is a user's message, with what the assistant said to it.
 type Turn struct {
 	// User is the same for the same words and photos, whether the app wrote a string or a list of parts.
 	User []byte
-	// Text is the words alone, with a line break between parts.
-	Text string
 	// Answer is the text of all the assistant's messages before the next turn.
 	Answer string
 	// Followed says that somebody has spoken since, as when the app returns a tool's result. A system message or a blank answer is no speech.
@@ -25,13 +22,13 @@ type Turn struct {
 func (r *Request) Turns() []Turn {
 	var turns []Turn
 	if rest := r.Messages[r.firstSpoken():]; len(rest) == 0 || rest[0].Role == Assistant {
-		system := append([]byte("\x00system\x00"), r.System()...)
+		system := append([]byte("\x00system\x00"), r.system()...)
 		turns = append(turns, Turn{User: system, Answer: answerIn(rest), Followed: slices.ContainsFunc(rest, speaks), Unprompted: true})
 	}
 	for i, m := range r.Messages {
 		if m.Role == User {
 			rest := r.Messages[i+1:]
-			turns = append(turns, Turn{User: m.Content.identity(), Text: m.Content.words(), Answer: answerIn(rest), Followed: slices.ContainsFunc(rest, speaks)})
+			turns = append(turns, Turn{User: m.Content.identity(), Answer: answerIn(rest), Followed: slices.ContainsFunc(rest, speaks)})
 		}
 	}
 	return turns
@@ -42,8 +39,8 @@ func speaks(m Message) bool {
 	return !blank && m.Role != System && m.Role != Developer
 }
 
-// System returns the content of the messages that come before any of the user's or the assistant's.
-func (r *Request) System() []byte {
+// system returns the content of the messages that come before any of the user's or the assistant's.
+func (r *Request) system() []byte {
 	var system []byte
 	for _, m := range r.Messages[:r.firstSpoken()] {
 		system = m.Content.Append(system)
@@ -82,19 +79,6 @@ func (r *Request) Setting() []byte {
 		}
 	}
 	return setting
-}
-
-func (c *Content) words() string {
-	if len(c.Parts) == 0 {
-		return c.Text
-	}
-	var texts []string
-	for _, p := range c.Parts {
-		if p.Type == TextPart {
-			texts = append(texts, *p.Text)
-		}
-	}
-	return strings.Join(texts, "\n")
 }
 
 // identity is like Append, but spares a photo the trip through base64.
