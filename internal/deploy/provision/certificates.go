@@ -36,6 +36,7 @@ type certifier struct {
 	life      time.Duration
 	certified map[attest.Seat]attest.Certificate // the hardware authority's, once read
 	register  register
+	namesKey  []byte // the operator's. Only labels depend on it, so it is made whenever it is missing
 	// authorityFiles hold each party's authorities and removed machines, once read.
 	authorityFiles map[Party][]byte
 }
@@ -44,6 +45,9 @@ func (j *job) certifier() *certifier {
 	c := &certifier{job: j, life: j.certificateLife(), authorityFiles: map[Party][]byte{}}
 	if j.party == Operator || j.party == Relays {
 		c.register = j.updateRegister()
+	}
+	if j.party == Operator {
+		c.namesKey = seedText(j.keepSeed(secretFile(Operator, NamesKeyFile)))
 	}
 	j.write(secretFile(j.party, provisionedFile), fmt.Appendf(nil, "The party %q has made its machines' folders.\n", j.party))
 	pair := j.secret(caFile)

@@ -81,6 +81,7 @@ func (f Folder) Accounts() (*account.Minter, error) {
 // The parties' secrets. Each is 32 bytes in hex, but for the log's key, which is in note format.
 const (
 	LogKeyFile      = "log.key"       // operator
+	NamesKeyFile    = "names.key"     // operator
 	GatewaySeedFile = "gateway.seed"  // operator, if the first release made it
 	IssuerSeedFile  = "issuer.seed"   // likewise
 	AuthorityFile   = "authority.key" // hardware

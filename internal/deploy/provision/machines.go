@@ -102,6 +102,7 @@ func (c *certifier) config(m topology.Machine) any {
 		}
 	case mtls.Log:
 		c.checkReplicaHost(m, logGeneration(m))
+		c.writeJSON(machineFile(m.Name, serve.AdditionsFile), controller.Naming{NamesKey: c.give(m, NamesKeyFile, c.namesKey)})
 		return controller.Config{Config: c.log(m, base), Controller: c.policy(follow.TrustRoot)}
 	default:
 		return platform.Config{Config: base, Mirror: follow, Seats: c.platformSeats(m)}

@@ -15,6 +15,7 @@ import (
 type Config struct {
 	log.Config
 	Controller Policy `json:"controller"`
+	Naming
 }
 
 // A Policy says how to run the fleet. Give every replica the same one.

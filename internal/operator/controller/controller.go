@@ -30,6 +30,7 @@ type controller struct {
 	keys      *publicKeys
 	ledger    ledgerReports
 	binaries  *binaries
+	nameSeal  nameSeal
 	// askReleases asks servers, each at its URL, whether they know lives. It leaves out those that do not answer.
 	askReleases func(context.Context, map[mtls.Peer]string) map[string]bool
 	// peerClocks asks the other replicas for the time.
@@ -68,8 +69,12 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
+	seal, err := cfg.loadSeal()
+	if err != nil {
+		return err
+	}
 	c := &controller{
-		cfg: cfg, env: env, firstRoot: root,
+		cfg: cfg, env: env, firstRoot: root, nameSeal: seal,
 		keys:     newPublicKeys(cfg.Controller, id, env.Log),
 		binaries: newBinaries(binariesDir(cfg)),
 	}

@@ -241,8 +241,8 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 	}
 	l.root.Store(d.root)
 	entries := d.entries
-	if logManifest || len(entries) > 0 || !bytes.Equal(d.encoded.manifest, before.manifest) {
-		if err := d.stamp(); err != nil {
+	if logManifest || d.named != nil || len(entries) > 0 || !bytes.Equal(d.encoded.manifest, before.manifest) {
+		if err := d.stamp(l.nameSeal); err != nil {
 			return err
 		}
 		entries = append(entries, d.encoded.manifest)

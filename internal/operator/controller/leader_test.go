@@ -94,6 +94,7 @@ func benchOn(t testing.TB, f *viewtest.Fleet, fleet *plan.Fleet, wallClock func(
 	env := serve.NewEnv("log")
 	env.Log, env.Now = slog.New(slog.NewTextHandler(t.Output(), nil)), wallClock
 	c := &controller{cfg: Config{Controller: Policy{Shards: []uint16{0}}}, env: env, firstRoot: f.Root, keys: newPublicKeys(Policy{}, mtlstest.New(t).Identity(mtls.Log, "log"), env.Log)}
+	c.nameSeal = newNameSeal([32]byte{1})
 	c.askReleases = func(context.Context, map[mtls.Peer]string) map[string]bool { return map[string]bool{} }
 	ctx, cancel := context.WithCancel(context.Background())
 	var leading sync.WaitGroup

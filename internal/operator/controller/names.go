@@ -16,7 +16,7 @@ import (
 // namesFile is in an archive's folder: releaseNames as JSON, summed.
 const namesFile = "names"
 
-// releaseNames are the operator's labels. They are private, and so in no entry.
+// releaseNames are the operator's labels. They are private, and so stand in the log only under a nameSeal.
 type releaseNames map[attest.Measurement]string
 
 // namesIn returns the names in a controller's stored state, or none if that cannot be read.

@@ -47,7 +47,10 @@ func (l *leader) publish(r *http.Request, data []byte) (logged api.Logged, err e
 }
 
 func (l *leader) name(r *http.Request, order api.Naming) (struct{}, error) {
-	return struct{}{}, l.order(r, nil, func(d *draft) error { return d.fleet.Name(order) })
+	return struct{}{}, l.order(r, nil, func(d *draft) error {
+		d.named = &order
+		return d.fleet.Name(order)
+	})
 }
 
 func (l *leader) rollout(r *http.Request, order api.Rollout) (struct{}, error) {

@@ -50,7 +50,11 @@ func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (r Rest
 	if err != nil {
 		env.Log.Warn("the archive's names of releases are damaged: name the releases again", "error", err)
 	}
-	rebuilt := newRebuilder(names)
+	seal, err := cfg.loadSeal()
+	if err != nil {
+		return r, err
+	}
+	rebuilt := newRebuilder(names, seal)
 	if r.Entries, err = log.Restore(ctx, cfg.Config, env, archive, rebuilt); err != nil {
 		return r, err
 	}
@@ -69,30 +73,34 @@ func Restore(ctx context.Context, cfg Config, dir string, env serve.Env) (r Rest
 	return r, nil
 }
 
-// A rebuilder recovers the controller's state from public entries, and whatever names are left.
+// A rebuilder recovers the controller's state from public entries. Names that the log lacks come from an archive or a survivor.
 type rebuilder struct {
 	history  plan.History
 	binaries map[attest.Measurement]api.Digest
 	names    releaseNames
+	seal     nameSeal
 	last     []byte
 }
 
-func newRebuilder(names releaseNames) *rebuilder {
-	return &rebuilder{binaries: map[attest.Measurement]api.Digest{}, names: names}
+func newRebuilder(names releaseNames, seal nameSeal) *rebuilder {
+	return &rebuilder{binaries: map[attest.Measurement]api.Digest{}, names: names, seal: seal}
 }
 
 // Rebuilder implements log.App.
-func (app) Rebuilder(former []byte) log.Rebuilder { return newRebuilder(namesIn(former)) }
+func (a app) Rebuilder(former []byte) log.Rebuilder { return newRebuilder(namesIn(former), a.nameSeal) }
 
 // Visit implements log.Rebuilder.
 func (r *rebuilder) Visit(index uint64, data []byte) {
 	entry, _ := logentry.Parse(data) // only releases and manifests matter here, and State checks the last entry
 	switch entry := entry.(type) {
 	case *logentry.Release:
-		r.history.Release(plan.Release{Measurement: entry.Measurement(), Name: r.names[entry.Measurement()], Index: index, Commit: entry.Commit})
+		r.history.Release(plan.Release{Measurement: entry.Measurement(), Index: index, Commit: entry.Commit})
 		r.binaries[entry.Measurement()] = entry.Binary
 	case *manifest.Manifest:
 		r.history.Manifest(index, entry)
+		if named, ok := r.seal.open(entry.Extension(extensionName), index); ok {
+			r.names[named.Release] = named.Name
+		}
 	}
 	r.last = data
 }
@@ -103,5 +111,8 @@ func (r *rebuilder) State() ([]byte, error) {
 		return nil, fmt.Errorf("the log does not end in a manifest: %w", err)
 	}
 	fleet, _ := r.history.Recover()
+	for i, release := range fleet.Releases {
+		fleet.Releases[i].Name = r.names[release.Measurement]
+	}
 	return json.Marshal(stored{storedVersion, fleet})
 }

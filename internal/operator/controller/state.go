@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/operator/log"
@@ -89,6 +90,8 @@ type draft struct {
 	// ordered says that an order waits for the draft, which is then stored even if nothing changed.
 	ordered bool
 	evicted []attest.Seat
+	// named is the name that the draft gives a release, for its manifest to log.
+	named *api.Naming
 }
 
 func (l *leader) newDraft(base *state) *draft {
@@ -129,11 +132,12 @@ func (d *draft) markUnheard(picture *health.Picture) {
 	}
 }
 
-// stamp gives the orders and the mark of an encoded manifest the index that it is about to get.
-func (d *draft) stamp() (err error) {
+// stamp gives the orders, the mark and any name of an encoded manifest the index that it is about to get.
+func (d *draft) stamp(names nameSeal) (err error) {
 	orders := memo.OrdersOf(d.manifest)
 	orders.At = d.logSize + uint64(len(d.entries))
 	memo.SetOrders(d.manifest, orders)
+	d.manifest.SetExtension(extensionName, names.seal(d.named, orders.At))
 	if memo.UnheardAt(d.manifest) != 0 {
 		memo.SetUnheardAt(d.manifest, orders.At)
 	}

@@ -129,7 +129,7 @@ func TestAWayBackThatAnEarlierReleaseGuessedStandsOnlyIfTheSeatsCameFromIt(t *te
 		if err != nil {
 			t.Fatal(err)
 		}
-		r := newRebuilder(nil)
+		r := newRebuilder(releaseNames{}, nameSeal{})
 		for _, release := range fromState.Releases {
 			r.history.Release(release)
 		}
