@@ -11,7 +11,7 @@ Each case of lost data among the [known issues](../docs/known-issues.md), and wh
 | Case | Reason | Expected failure |
 |---|---|---|
 | Two lost disks take a binary that no archive holds, or an entry that no witness keeps | Proof | `log.TestKnownIssueATailIsSignedIfNoWitnessShowsWhatWasLost`, for the entry |
-| They take a release's name that the survivor and every archive lack | [Fixed for the rest](bugs/lost-disks-take-names-of-releases.md). Proof while names stay with the operator. A sealed copy elsewhere is a choice | `controller.TestKnownIssueARestoreForgetsTheNamesOfReleases` |
+| They take a release's name that the survivor and every archive lack | [Fixed](bugs/lost-disks-take-names-of-releases.md), for names that were given since | |
 | The log then signs a fork | [Proof](bugs/fork-signed-before-blind-witnesses.md) | The first |
 | Witnesses of lost entries mislead one that restarts | [Fixed](witnesses-follow-a-quorum.md), unless their branch is the longer | `witness.TestKnownIssueADeadBranchThatIsLongerStrandsAWitnessThatRestarts` |
 | Replaced machines of `dd575e06` fork the log | Proof | `log.TestKnownIssueReplacedMachinesOfTheLastReleaseForkTheLog` |
@@ -19,7 +19,7 @@ Each case of lost data among the [known issues](../docs/known-issues.md), and wh
 
 **Binaries and entries.** A log of three must acknowledge with one replica down, so with two copies. If both are lost and nobody else was given one, no bytes are left. If one of those disks turns up, its entries [now come back](bugs/lost-disk-outranks-cosigned-entries.md).
 
-**Names.** A survivor's and an archive's names now come back. One that only the two lost disks held is gone as a binary is. Names are private, so only a sealed copy could go to the witnesses, under a key that outlives every rotation. That was [weighed](bugs/two-log-disks-lose-rollout.md), and has been neither built nor tried. A release is still known by its measurement.
+**Names** are now logged under a seal, so witnesses keep them.
 
 **A witness that restarts** hears of two branches that the log's key has signed. Either the log lost one, or a thief signed one. The bytes are the same, and in the second history it [must halt](bugs/dead-branch-no-shorter-strands-witness.md).
 

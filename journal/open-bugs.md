@@ -26,7 +26,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
 | Three copies, and a cut upload | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter64KiBCostsItsToken` | [Attempts](lost-data-that-stays.md#tokens-and-quota) |
 | A lagging deputy charges the reserve | `issuer.ALaggingDeputyMakesTheNewKeyPassForAComingOne` | [Choice](fresh-checkpoints.md) |
-| Releases' names | `controller.ARestoreForgetsTheNamesOfReleases` | [The rest of a fix](lost-data-that-stays.md#the-log) |
 | llama.cpp alters answers, and forbids values | `model.LlamaAltersAnswersWhoseCallsOnlyItCanRead` | [Attempts](bugs/server-read-calls-alter-answers.md) |
 | No further properties | `schema.AnObjectGetsNoFurtherPropertyUnlessItSaysSo` | [Attempt](bugs/open-object-never-ends.md) |
 | `--reasoning-format none` | `model.ASchemaStopsUnpartedReasoningThatEndsInSeveralMarks` | [The rest of a fix](bugs/schema-stops-unparted-reasoning.md) |

@@ -10,4 +10,6 @@
 
 **Tests.** `e2e.TestABinaryThatTwoDisksLoseIsNamedAndComesBackFromTheArchive` and `TestALogThatLostEveryDiskIsRestoredFromItsArchive` now check the name.
 
-**What is left.** A name that only the lost disks held: [see why](../lost-data-that-stays.md). A running archive is up to 5 s behind, and does not give names back after a reclaim.
+**Later.** A name that only the lost disks held was still gone. The order that names a release now logs a manifest, which holds the name sealed under a key of its own, since the log's key rotates and a digest key ends.
+Only that one manifest holds it, so views are 100 bytes longer until the next. All names are padded to one size. A list of all names in every manifest was dropped on paper, at up to 2 KB a view.
+`controller.TestTheLogAloneGivesBackTheNamesOfReleases` shows it. An operator who restores secrets from before that key gets a new one, and loses only labels.
