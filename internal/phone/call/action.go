@@ -87,7 +87,7 @@ func (u *Update) Apply(now Time, st *device.State) (*view.Verified, error) {
 		return nil, err
 	}
 	st.Overloaded = d.routes.noteOverload(now, st.Overloaded)
-	u.call.seat.redraws = Redraws(st)
+	u.call.seat.redraws, u.call.seat.wary = Redraws(st), wary(st)
 	u.follow(st, snap)
 	return snap.verified, nil
 }

@@ -2,6 +2,7 @@ package call
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -76,12 +77,14 @@ func Listed(t device.Token, m *manifest.Manifest) bool {
 }
 
 // hasOtherShards reports whether another token might lie on another shard of the ledger than the present one.
-func (c *Call) hasOtherShards() bool {
-	if c.token.state == noToken || c.driver.Stock().Empty {
+// Only a new key is worth a visit to the issuers.
+func (c *Call) hasOtherShards(newKey bool) bool {
+	if c.token.state == noToken || c.driver.Stock().Empty && !newKey {
 		return false
 	}
 	epoch, _ := c.device.manifest.LedgerEpoch(manifest.Tokens, c.token.Epoch)
-	return len(epoch.Shards) > 1
+	regional := slices.Contains(epoch.Shards, math.MaxUint16) // Only servers read each region's shards.
+	return len(epoch.Shards) > 1 || regional || newKey && !Listed(c.token.Token, c.device.manifest)
 }
 
 type attemptState uint8

@@ -13,6 +13,7 @@ package call
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -140,7 +141,7 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 		// Whatever its deadline and its node's heartbeats, a call ends once it has not advanced for draw.MaxFlight.
 		if c.aborted != nil || now.Steady.Sub(c.advanced) >= draw.MaxFlight {
 			c.Abort(nil)
-			return c.finish(c.aborted.Err), time.Time{}
+			return c.finish(now, c.aborted.Err), time.Time{}
 		}
 		c.reroute(c.snapshot())
 		if c.judgeRegion(now); len(c.queue) > 0 {
@@ -174,7 +175,7 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 			}
 		case question.Done:
 			if action.Err == nil || !c.lookElsewhere(now) {
-				return c.finish(action.Err), time.Time{}
+				return c.finish(now, action.Err), time.Time{}
 			}
 			if len(c.queue) == 0 && c.machine.BlamesRegion() {
 				return nil, now.Steady.Add(probePoll)
@@ -220,7 +221,7 @@ func sooner(a, b time.Time) time.Time {
 	return a
 }
 
-func (c *Call) finish(err error) Done {
+func (c *Call) finish(now Time, err error) Done {
 	for _, r := range c.requests.open {
 		c.release(r)
 	}
@@ -228,6 +229,8 @@ func (c *Call) finish(err error) Done {
 	delete(c.device.regions.awaitingTokens, c)
 	if err = publicError(err); CodeOf(err) == Offline && !c.route.troubled.IsZero() && !c.device.regions.replied.Before(c.route.troubled) {
 		err = &Error{Unavailable, veiled{"the question's region is out of reach, while another answers", causeOf(err)}}
+	} else if issued := c.device.routes.issued; errors.Is(err, question.ErrNoReply) && issued.After(c.began) && now.Steady.Sub(issued) < signalLasts {
+		err = Errorf(Unavailable, "the question's token came too late")
 	}
 	return Done{err}
 }
@@ -247,11 +250,12 @@ func (c *Call) facts(now Time) question.Facts {
 		Elsewhere:    len(c.route.others) > 0,
 		Redraws:      c.seat.redraws,
 		EmptyWallet:  stock.Empty && !stock.Spare || c.route.seeksToken, // so that it names its seat to no other region
-		FirstContact: stock.FirstContact && !c.route.seeksToken,
+		FirstContact: stock.FirstContact && !c.route.seeksToken && !c.seat.wary && (d.asking <= draw.AlarmRun/2 || c.seat.seating.Kind != draw.None),
 		Trip:         c.driver.Trip(),
 		NoAcks:       within(stockLasts, d.routes.missedAck, now),
 		Strained:     within(strainLasts, d.routes.overloaded, now),
 		Short:        within(admissionLasts, d.routes.short, now) && snap.drawable != nil && c.lot(snap).from != nil,
+		Wary:         c.seat.wary && snap.drawable != nil && c.lot(snap).from != nil,
 		Waiting:      d.backingOff,
 	}
 	f.View.Cosigned -= min(d.clock.lead(now), 0)

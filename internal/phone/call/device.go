@@ -19,6 +19,8 @@ const (
 	strainLasts = 30 * time.Second
 	// For admissionLasts, each new draw needs a view of its own, so that relays can refuse it before it is made.
 	admissionLasts = 5 * time.Second
+	// For signalLasts after an issuer's reply, the silence of relays does not show that the phone is offline.
+	signalLasts = 3 * time.Second
 )
 
 // A Device is what a phone's calls share in memory while its app runs. What must outlive that is in its device.State.
@@ -83,6 +85,7 @@ type routes struct {
 	lastAt     time.Time
 	stock      map[string]time.Time // when a relay last showed that it is not Blindlot's
 	missedAck  time.Time
+	issued     time.Time // when an issuer last gave a good reply, by the steady clock
 	overloaded time.Time
 	short      time.Time // when a server last told of a shortage, or a question found a node busy at a second or later attempt
 }

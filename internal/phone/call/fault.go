@@ -103,7 +103,9 @@ func outerFault(resp *http.Response, p *problem.Error) question.Fault {
 	case p.Code == problem.UnknownGatewayKey:
 		return fault(question.OldView, Unavailable, p)
 	default:
-		return PathFault(veiled{fmt.Sprintf("a server answered with status %d", resp.StatusCode), p})
+		f := PathFault(veiled{fmt.Sprintf("a server answered with status %d", resp.StatusCode), p})
+		f.Outage = p.Code == problem.Unavailable
+		return f
 	}
 }
 
@@ -207,6 +209,7 @@ func gatewayFault(need question.Need, head *bhttp.Response, content []byte) ques
 	case !known, cause == question.Final && need == question.Part:
 		f := PathFault(veiled{"the gateway could not pass the question on", p})
 		f.Starting = need == question.Bundle && p.Code == problem.Unavailable
+		f.Outage = need == question.Room && p.Code == problem.LedgerUnavailable
 		return f
 	case cause == question.Final:
 		return fault(cause, Unavailable, veiled{"the gateway would not pass the question on", p})

@@ -128,6 +128,8 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 	c.drop(r.ID)
 	if r.Need != question.Issuer {
 		c.served(now, r)
+	} else {
+		d.routes.issued = now.Steady
 	}
 	if r.Need == question.Part && c.goal == question.Prepare {
 		c.prepared.work.stored = true
@@ -138,7 +140,7 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 // roomFault judges the end of a request for room. A gateway that will not say leaves that to the nodes.
 func (c *Call) roomFault(now Time, pool int, result Result) *question.Fault {
 	switch {
-	case result.refused:
+	case result.refused && !result.Fault.Outage:
 		return nil
 	case result.Fault != nil || pool >= len(result.Content) || result.Content[pool] == 0:
 		return result.Fault
@@ -177,7 +179,8 @@ func (c *Call) judge(message *seal.Message, result Result) question.Fault {
 		return question.Fault{Cause: question.Outdated}
 	}
 	fault.Spent = message.Paying && !result.unspent
-	if fault.Cause == question.Shard && !c.hasOtherShards() {
+	fault.Superseded = c.token.Epoch < c.device.manifest.Token.Epoch
+	if fault.Cause == question.Shard && !c.hasOtherShards(fault.Superseded) {
 		fault.Cause = question.Path
 	}
 	// A node that has sent a chunk seals its "busy". To believe a gateway's would start the question a second time.

@@ -21,6 +21,7 @@ type seat struct {
 	seating  draw.Seating // of Kind None until the call has a seat
 	draws    int          // seats that a question has held. A preparation holds none
 	redraws  int          // that the budget would pay for, as of the last Update
+	wary     bool         // likewise
 	named    bool         // a gateway may have seen a seat of the call's
 	offShift bool         // the held draw's seat was, as the question was asked
 	// waitsUntil names the wait that is on record while the question has no seat, if there is one.
@@ -44,6 +45,12 @@ var drawKinds = map[draw.Kind]DrawKind{
 
 // Redraws returns the number of moves that a state's budget would pay for.
 func Redraws(st *device.State) int { return max(0, st.Draws.Budget/draw.Unit+st.Draws.Aside) }
+
+// wary reports whether the device is halfway to the steering alarm. It then makes sure of a token and of a gateway's ledger
+// before each draw, so that an outage of the issuers or the ledger fails its questions where that raises no alarm.
+func wary(st *device.State) bool {
+	return st.Draws.In(st.Draws.LastPool()).Alarm.Run >= draw.AlarmRun/2
+}
 
 // Heard is what the app has read of an answer that is still open.
 type Heard struct {
@@ -98,7 +105,7 @@ func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, he
 
 func (c *Call) mayDrawAhead(now Time, asked time.Time, st *device.State, last *Snapshot) bool {
 	overloaded := c.device.routes.noteOverload(now, st.Overloaded)
-	if last.drawable == nil || last.recent(asked) || within(strainLasts, overloaded, now) {
+	if last.drawable == nil || last.recent(asked) || within(strainLasts, overloaded, now) || wary(st) {
 		return false
 	}
 	l := c.lot(last)

@@ -48,6 +48,10 @@ type Fault struct {
 	Repeated bool
 	// Expired says that the token's key has ended, which the question's view may not show yet.
 	Expired bool
+	// Superseded says that the question's view has a later key in use than the token's.
+	Superseded bool
+	// Outage says that the relay has no gateway that could take a question, as when the whole ledger is down.
+	Outage bool
 	// Behind says that the server's view is cosigned, and older than the device's.
 	Behind bool
 	// Bundle is the seat's new one, for StaleKey.

@@ -58,6 +58,8 @@ type Facts struct {
 	// Short says that some pool may be short of nodes. A question then asks a gateway for room before it draws,
 	// since at a full seat it would spend redraws, and its failure would count toward the steering alarm.
 	Short bool
+	// Wary has the question ask for room too, to learn whether the ledger is down.
+	Wary bool
 	// Waiting is the number of the device's other questions that are backing off.
 	Waiting int
 }

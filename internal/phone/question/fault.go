@@ -1,6 +1,7 @@
 package question
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -90,6 +91,9 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 	}
 	if id != 0 && fault.Cause >= Seat {
 		m.backOff.disprove(Offline, OldView)
+	}
+	if r.need == Room && !f.Short && !fault.Outage {
+		m.room = granted // It asked only to rule out an outage.
 	}
 	m.seat.excused = fault.Starting || fault.Cause == Overloaded || fault.Cause == Offline && m.seat.excused
 	if r.need == Part && fault.Cause != Final {
@@ -314,11 +318,18 @@ func (m *Machine) failKey(now time.Time, f Facts, r *request, fault Fault) {
 func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 	if fault.Expired {
 		// Under the same view the wallet would give more tokens of that key.
-		m.wantView = true
+		m.wantView, m.expiredAt = true, cmp.Or(m.expiredAt, now)
 	}
-	spare := m.tokens+1 < maxTokens && m.attempts+1 < m.call.MaxAttempts
-	if !m.seat.sealed || m.seat.held || fault.Cause == Shard && !spare {
-		m.failPath(now, f, r, fault)
+	left := min(maxTokens-m.tokens, m.call.MaxAttempts-m.attempts)
+	// A shard that has stopped or had a break is answered by a new key. The last token and attempt wait for that while there is time.
+	// A gateway that says "expired" has seen the new key, so the question's view soon will.
+	keyIsDue := fault.Cause == Shard || fault.Expired && now.Sub(m.expiredAt) < 2*timing.ViewLag
+	awaitsKey := left == 1 && keyIsDue && !fault.Superseded && m.limit().Sub(now) > admitBy
+	if !m.seat.sealed || m.seat.held || awaitsKey || fault.Cause == Shard && left == 0 {
+		misses := m.seat.misses
+		if m.failPath(now, f, r, fault); !m.seat.held && now.Sub(m.backOff.progress) < timing.NewTokenKey {
+			m.seat.misses = misses // The region serves, so the question pays no redraw to leave it.
+		}
 		return
 	}
 	m.reason.note(fault)

@@ -126,7 +126,7 @@ const (
 
 // wantsRoom reports whether the question must ask for room now. Only a recent view shows its pool.
 func (m *Machine) wantsRoom(f Facts) bool {
-	return m.room != granted && f.Short && m.recent(f, timing.DrawAge) && f.View.Gateway
+	return m.room != granted && (f.Short || f.Wary) && m.recent(f, timing.DrawAge) && f.View.Gateway
 }
 
 // acknowledged reports whether a relay has given a sign for any open request, and so may yet let the question in.

@@ -52,6 +52,7 @@ type Machine struct {
 	attempts int
 	// deadTokens counts those that a gateway has called spent, expired or invalid.
 	deadTokens int
+	expiredAt  time.Time // when a gateway first called one expired, or zero
 
 	delivered bool // part of the answer has reached the app, so the question can never start again
 
@@ -307,7 +308,7 @@ func (m *Machine) takeToken(now time.Time, f Facts) Action {
 	m.tokens++
 	m.token = ordered
 	last := m.tokens == maxTokens || m.attempts+1 == m.call.MaxAttempts
-	return TakeToken{Newest: m.deadTokens > 0, FromIssuer: m.deadTokens > 0 && last && m.deadTokens >= m.tokens-1}
+	return TakeToken{Newest: m.deadTokens > 0 || m.reason.Cause == Shard, FromIssuer: m.deadTokens > 0 && last && m.deadTokens >= m.tokens-1}
 }
 
 func (m *Machine) seal(now time.Time, f Facts) Action {

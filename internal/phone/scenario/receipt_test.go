@@ -2,8 +2,11 @@ package scenario
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -70,11 +73,14 @@ func TestAReceiptCannotNameATrustRootThatWasNeverLogged(t *testing.T) {
 	})
 }
 
-// A view of version 1 is one of version 2 with another first byte and no serial, so anyone can make it.
+// A view of version 1 is a later one with another first byte, and no serial or keys' debt, so anyone can make it.
 func TestAReceiptCannotChooseToSkipItsApproval(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		r := *p.answer("q").Receipt
-		r.View = append([]byte{1}, r.View[1:len(r.View)-4]...)
+		key := f.Log.Manifest().Token
+		paying := sha256.Sum256(append(binary.BigEndian.AppendUint32(nil, key.Epoch), key.Key...))
+		before, after, _ := bytes.Cut(r.View, paying[:])
+		r.View = slices.Concat([]byte{1}, before[1:], after[8:len(after)-4])
 		cfg, _ := blindlot.ParseConfig(f.Config())
 		if err := r.Verify(cfg); err != nil {
 			t.Errorf("an old phone's receipt from an approved fleet: %v", err)

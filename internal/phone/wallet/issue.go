@@ -72,7 +72,7 @@ func (r *Refiller) issue(ctx context.Context, m *manifest.Manifest, account stri
 	}
 	for _, t := range signed {
 		epoch := epochs[t.KeyID]
-		p.tokens = append(p.tokens, device.Token{Epoch: epoch, Bytes: t.Marshal(), Reserved: epoch != m.Token.Epoch})
+		p.tokens = append(p.tokens, device.Token{Epoch: epoch, Bytes: t.Marshal(), Reserved: epoch != m.Token.Epoch || m.StandIn})
 	}
 	return nil
 }

@@ -96,7 +96,7 @@ func (p purchase) note(known *device.Quota, now time.Time) {
 	charged := uint32(p.matured)
 	lacking := maps.Clone(p.need.Reserve)
 	for _, t := range p.tokens {
-		if t.Reserved {
+		if t.Epoch != p.epoch {
 			known.Ahead[t.Epoch]++
 			delete(lacking, t.Epoch)
 		} else {
@@ -125,8 +125,13 @@ func (r *Refiller) CountOf(ctx context.Context, w *device.Wallet) (Count, error)
 	}
 	known := refills.QuotaAt(r.Home)
 	count := Count{Quota: int(known.Daily), Left: int(known.Daily)}
+	inUse := known.Epoch
+	if m := r.Manifest(); m != nil && m.StandIn {
+		inUse = m.Token.Epoch
+	}
+	waits := func(t device.Token) bool { return t.Reserved && t.Epoch != inUse } // A stand-in's tokens stay Reserved.
 	for _, t := range w.Tokens {
-		if !t.Reserved && HomeOf(t) == r.Home {
+		if !waits(t) && HomeOf(t) == r.Home {
 			count.Tokens++
 		}
 	}
@@ -140,7 +145,7 @@ func (r *Refiller) CountOf(ctx context.Context, w *device.Wallet) (Count, error)
 	// The newest reserve whose day has come is among the tokens, or spent, and not yet charged.
 	matured := 0
 	for _, epoch := range slices.Sorted(maps.Keys(known.Ahead)) {
-		if !slices.ContainsFunc(w.Tokens, func(t device.Token) bool { return t.Reserved && t.Epoch == epoch }) {
+		if !slices.ContainsFunc(w.Tokens, func(t device.Token) bool { return waits(t) && t.Epoch == epoch }) {
 			matured = known.Ahead[epoch]
 		}
 	}

@@ -14,14 +14,15 @@ const renewEvery = 24 * time.Hour
 // MayRenew reports whether Renew may be called, after the wallet's newest token has been refused.
 //
 // A gateway can refuse any token, and must not choose the times of a phone's refills. So the phone needs a reason
-// of its own to doubt its wallet: the token's key has been replaced, the storage shows a restore, or a question has failed.
+// of its own to doubt its wallet: it has no token of the key that has replaced this one's, the storage shows a restore, or a question has failed.
 func (r *Refiller) MayRenew(ctx context.Context, refused device.Token) bool {
 	// Another region's purchase may have cast doubt on the wallet since that token was taken.
-	if need := r.Need(ctx); refused.Doubted || need.allDoubted() {
+	need := r.Need(ctx)
+	if refused.Doubted || need.allDoubted() {
 		return true // Renew buys no more often for that, but waits for a refill that is on its way
 	}
 	known, err := device.ReadRefills(ctx, r.Storage)
-	doubted := refused.Epoch != r.Manifest().Token.Epoch || known.Restored || known.Failed
+	doubted := refused.Epoch != r.Manifest().Token.Epoch && need.Current == 0 || known.Restored || known.Failed
 	return err == nil && doubted && !r.renewedLately(known)
 }
 

@@ -102,8 +102,10 @@ func Trust(w *device.Wallet) {
 func Usable(w *device.Wallet, m *manifest.Manifest, home pool.Tag) int {
 	current := keyID(m.Token)
 	var accepted []token.KeyID
-	for _, key := range m.TokenAccepted[max(0, len(m.TokenAccepted)-maxAccepted):] {
-		accepted = append(accepted, keyID(key))
+	if !m.StandIn { // A stand-in says that some of the earlier keys' tokens are lost.
+		for _, key := range m.TokenAccepted[max(0, len(m.TokenAccepted)-maxAccepted):] {
+			accepted = append(accepted, keyID(key))
+		}
 	}
 	var usable, others []device.Token
 	expired := false
@@ -113,7 +115,7 @@ func Usable(w *device.Wallet, m *manifest.Manifest, home pool.Tag) int {
 		case err != nil:
 			continue
 		case parsed.KeyID == current:
-			t.Reserved = false
+			t.Reserved = m.StandIn // Few phones may have seen a stand-in, so its tokens end with it.
 		case t.Epoch > m.Token.Epoch:
 			others = append(others, t)
 			continue
@@ -148,6 +150,7 @@ func keyID(key manifest.TokenKey) token.KeyID { return sha256.Sum256(key.Key) }
 type Need struct {
 	Usable  int            // tokens that it has for now
 	Trusted int            // those of them that it does not doubt
+	Current int            // those of them under the key in use
 	Now     int            // tokens that it wants under the manifest's one key
 	Reserve map[uint32]int // tokens that it wants under each coming epoch's key
 }
@@ -173,6 +176,9 @@ func needUnder(quota token.Quota, w *device.Wallet, m *manifest.Manifest, home p
 	for _, t := range w.Tokens[:need.Usable] {
 		if !t.Doubted {
 			need.Trusted++
+		}
+		if t.Epoch == m.Token.Epoch {
+			need.Current++
 		}
 	}
 	batch := batchAfter(w.Used, quota)

@@ -188,9 +188,7 @@ func TestAnApprovalThatWasNeverVerifiedIsNotRecalled(t *testing.T) {
 	if !errors.Is(err, view.Unapproved) {
 		t.Fatal(err)
 	}
-	// Version 1 of a stored view is version 2 less its last field, the serial.
-	stored := refusal.Memory.Marshal()
-	p.stored = append([]byte{1}, stored[1:len(stored)-4]...)
+	p.stored = view.MarshalAs(*refusal.Memory, 1)
 	if _, err := p.memory().Recall(p.Root); !errors.Is(err, view.Unapproved) {
 		t.Errorf("Recall: %v", err)
 	}

@@ -47,9 +47,7 @@ func TestVersion1IsStillRead(t *testing.T) {
 	if err != nil || s.Root().Version != 2 || pool.First(s.Manifest(), 0).Live(s.Manifest()) != 8 {
 		t.Fatal(s, err)
 	}
-	// Version 1 of a stored view is version 2 less its last field, the serial.
-	stored := refusal.Memory.Marshal()
-	stored = append([]byte{1}, stored[1:len(stored)-4]...)
+	stored := view.MarshalAs(*refusal.Memory, 1)
 	if proof, err := view.CheckReceipt(root, stored, 3, read("bundle"), start); err != nil || proof.Tree != s.Checkpoint().Tree {
 		t.Fatal(proof, err)
 	}

@@ -16,8 +16,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-// Version 1 has no approval serial. Version 3 adds the pools' names, and is written only if there are any.
-const memoryVersion, pooledMemoryVersion = 2, 3
+// Version 2 adds the approval's serial, and version 3 the pools' names. Version 4 adds the token keys' debt, and may lack the pools.
+const memoryVersion = 4
 
 // Memory is what a phone keeps between views: its last checkpoint and manifest,
 // the successors of its trust root, how long the keys were promised for, and
@@ -30,6 +30,8 @@ type Memory struct {
 	manifest       Proven
 	seen           time.Time
 	gateway, token promise
+	// debt has the token key that the phone pays with, and when that would end if each so far had served its least lifetime.
+	debt promise
 	// serial is the highest of any approval that the phone has verified.
 	serial uint32
 	// pools are the last that such an approval named, or nil. Only their names, models and regions are stored.
@@ -149,15 +151,11 @@ func (m Memory) view() *View { return &View{Checkpoint: m.checkpoint, Manifest: 
 
 // Marshal encodes m for storage.
 func (m Memory) Marshal() []byte {
-	version := byte(memoryVersion)
-	if m.pools != nil {
-		version = pooledMemoryVersion
-	}
-	b := cryptobyte.NewBuilder(append(make([]byte, 0, 2048+len(m.manifest.Entry)), version))
+	b := cryptobyte.NewBuilder(append(make([]byte, 0, 2048+len(m.manifest.Entry)), memoryVersion))
 	b.AddValue(m.checkpoint)
 	AddProven(b, m.manifest)
 	codec.AddTime(b, m.seen)
-	for _, p := range []promise{m.gateway, m.token} {
+	for _, p := range []promise{m.gateway, m.token, m.debt} {
 		b.AddBytes(p.key[:])
 		codec.AddTime(b, p.until)
 	}
@@ -175,19 +173,23 @@ func ParseMemory(data []byte) (m Memory, err error) {
 	if len(data) == 0 {
 		return m, nil
 	}
-	version := min(data[0], pooledMemoryVersion)
+	version := min(data[0], memoryVersion)
 	s, err := codec.Open("stored view", data, max(version, 1), MaxSize)
 	if err != nil {
 		return m, err
 	}
 	s = bytes.Clone(s)
 	ok := m.checkpoint.Read(&s) && readProven(&s, &m.manifest) && codec.ReadTime(&s, &m.seen)
-	for _, p := range []*promise{&m.gateway, &m.token} {
+	promises := []*promise{&m.gateway, &m.token}
+	if version >= 4 {
+		promises = append(promises, &m.debt)
+	}
+	for _, p := range promises {
 		ok = ok && s.CopyBytes(p.key[:]) && codec.ReadTime(&s, &p.until)
 	}
 	ok = ok && s.ReadUint32(&m.rootVersion) && codec.ReadList(&s, &m.successors, codec.ReadBytes)
 	ok = ok && (version == 1 || s.ReadUint32(&m.serial))
-	ok = ok && (version != pooledMemoryVersion || m.pools.ReadNames(&s))
+	ok = ok && (version < 3 || version > 3 && s.Empty() || m.pools.ReadNames(&s))
 	if !ok || !s.Empty() {
 		return Memory{}, errors.New("malformed stored view")
 	}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"golang.org/x/crypto/cryptobyte"
-
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
@@ -21,7 +19,7 @@ func TestAMemoryWithPoolsIsStillRead(t *testing.T) {
 	stored, _ := os.ReadFile("testdata/v3/memory")
 	root, err := rootfile.Load("testdata/v3/root.json")
 	m, parseErr := view.ParseMemory(stored)
-	if err != nil || parseErr != nil || !bytes.Equal(m.Marshal(), stored) || !slices.Equal(m.Pools().Serving("vision"), []int{1, 4, 7}) {
+	if err != nil || parseErr != nil || !bytes.Equal(view.MarshalAs(m, 3), stored) || !slices.Equal(m.Pools().Serving("vision"), []int{1, 4, 7}) {
 		t.Fatalf("%+v, %v, %v", m.Pools(), err, parseErr)
 	}
 	if v, err := m.Resume(root, start); err != nil || len(v.Pools()) != 9 {
@@ -35,11 +33,10 @@ func TestPoolsThatAnOlderAppStoredUncheckedAreNotDrawnFrom(t *testing.T) {
 	if _, err := m.Recall(f.Root); err != nil {
 		t.Fatal(err)
 	}
-	var names cryptobyte.Builder
-	m.Pools().AddNames(&names)
-	stored := bytes.TrimSuffix(m.Marshal(), names.BytesOrPanic())
-	stored[0] = 2
-	m, _ = view.ParseMemory(stored)
+	m, err := view.ParseMemory(view.MarshalAs(m, 2))
+	if err != nil {
+		t.Fatal(err)
+	}
 	if _, err := m.Recall(f.Root); !errors.Is(err, view.Unapproved) {
 		t.Error(err)
 	}

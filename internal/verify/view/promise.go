@@ -2,7 +2,10 @@ package view
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"time"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 // A promise is a key that the operator may not replace before a time.
@@ -35,6 +38,26 @@ func (p promise) next(name string, key []byte, notBefore, keepUntil, lastSeen ti
 	}
 	if earliest.After(next.until) {
 		next.until = earliest
+	}
+	return next, nil
+}
+
+// charge returns the debt that follows p once s has the phone pay with key, which may be a stand-in. Each change of that key costs
+// the phone tokens, so each is charged one least lifetime. A few may come at once, but in the long run no more than the promises allow.
+// A new epoch is a change even with the same key, since it ends the reserve for the epochs before.
+func (p promise) charge(key manifest.TokenKey, lastSeen time.Time, s *Snapshot) (promise, *Refusal) {
+	least := s.root.KeyLifetime()
+	next := promise{sha256.Sum256(append(binary.BigEndian.AppendUint32(nil, key.Epoch), key.Key...)), p.until}
+	switch early := p.until.Sub(s.Time()) - manifest.KeysAhead*least; {
+	case next.key == p.key:
+	case p.key == [sha256.Size]byte{}:
+		next.until = s.Time()
+	case early > ClockSlack:
+		return p, refuse(KeyLifetime, "the token key has changed too often, and this one came %s early", early.Round(time.Second))
+	case lastSeen.After(p.until):
+		next.until = lastSeen.Add(least)
+	default:
+		next.until = p.until.Add(least)
 	}
 	return next, nil
 }

@@ -171,8 +171,12 @@ func (p *Pending) judge(last Memory, now time.Time) (memory Memory, r *Refusal) 
 	if r != nil {
 		return memory, r
 	}
-	memory.token, r = last.token.next("token", m.Token.Key, m.Token.NotBefore, m.Token.KeepUntil, last.seen, &p.snapshot)
+	promised := m.PromisedToken()
+	memory.token, r = last.token.next("token", promised.Key, promised.NotBefore, promised.KeepUntil, last.seen, &p.snapshot)
 	if r != nil {
+		return memory, r
+	}
+	if memory.debt, r = last.debt.charge(m.Token, last.seen, &p.snapshot); r != nil {
 		return memory, r
 	}
 	memory.serial, memory.pools = last.serial, last.pools

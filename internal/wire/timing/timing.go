@@ -40,6 +40,9 @@ const (
 	Eviction = 3 * time.Second
 )
 
+// NewTokenKey is the longest that the fleet takes to bring a token key into use whose epoch leaves out a stopped shard of the ledger.
+const NewTokenKey = 20 * time.Second
+
 // An answer in flight.
 const (
 	// NodeHeartbeat is the longest that a node leaves a reader without a chunk, once it has
