@@ -22,13 +22,13 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/timing"
-	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // Options are what light phones need. The Watcher and the App are called on the Loop, which must be Coarse.
@@ -46,8 +46,9 @@ type App interface {
 	// Sending is shown each message as it leaves.
 	Sending(ctx context.Context, r *lean.Request)
 	// HasToken reports whether TakeToken need not visit an issuer. If it must, it is called on a goroutine of its own.
-	HasToken(ctx context.Context) bool
-	TakeToken(ctx context.Context) (token.Token, error)
+	// m is the manifest that the phone would pay under, or nil if that is not known yet.
+	HasToken(ctx context.Context, m *manifest.Manifest) bool
+	TakeToken(ctx context.Context, m *manifest.Manifest) (device.Token, error)
 }
 
 // A Fleet is what light phones share.

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -22,7 +23,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/token"
 )
 
 func must[T any](v T, err error) T {
@@ -37,10 +37,10 @@ type testApp struct{ transport *lean.Transport }
 
 func (a testApp) Transport(context.Context) (*lean.Transport, bool) { return a.transport, true }
 func (testApp) Sending(context.Context, *lean.Request)              {}
-func (testApp) HasToken(context.Context) bool                       { return true }
+func (testApp) HasToken(context.Context, *manifest.Manifest) bool   { return true }
 
-func (testApp) TakeToken(context.Context) (token.Token, error) {
-	return must(fabrictest.TokenKey().Mint(1))[0], nil
+func (testApp) TakeToken(_ context.Context, m *manifest.Manifest) (device.Token, error) {
+	return device.Token{Epoch: m.Token.Epoch, Bytes: must(fabrictest.TokenKey().Mint(1))[0].Marshal()}, nil
 }
 
 func newFabric(t testing.TB) *fabrictest.Fabric {

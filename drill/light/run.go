@@ -14,7 +14,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/envelope"
-	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // A run drives one call, and is its call.Driver. Whatever has news for the call reports it, and then calls step.
@@ -159,22 +158,22 @@ func (r *run) end(cause error) error {
 }
 
 func (r *run) takeToken() {
-	took := func(t token.Token, err error) {
+	took := func(t device.Token, err error) {
 		if err != nil {
 			r.call.NoToken(r.now(), call.TokenFault(err))
 			return
 		}
 		r.envelopes, r.stock.Empty, r.memory.State.Wallet.Used = 0, false, 1
-		r.call.GotToken(device.Token{Bytes: t.Marshal(), Epoch: r.device.Manifest().Token.Epoch})
+		r.call.GotToken(t)
 	}
-	switch app := r.fleet.App; {
+	switch app, m := r.fleet.App, r.device.Manifest(); {
 	case !r.asking:
 		r.call.GotToken(device.Token{}) // The question itself fetches a light phone's first tokens.
-	case app.HasToken(r.ctx):
-		took(app.TakeToken(r.ctx))
+	case app.HasToken(r.ctx, m):
+		took(app.TakeToken(r.ctx, m))
 	default:
 		go func() {
-			t, err := app.TakeToken(r.ctx)
+			t, err := app.TakeToken(r.ctx, m)
 			r.fleet.Loop.Post(func() {
 				took(t, err)
 				r.step()
@@ -204,7 +203,9 @@ func (r *run) ObserveTrip(took, usual time.Duration) {
 }
 
 // HasToken implements call.Driver.
-func (r *run) HasToken(*device.State, *manifest.Manifest) bool { return r.fleet.App.HasToken(r.ctx) }
+func (r *run) HasToken(*device.State, *manifest.Manifest) bool {
+	return r.fleet.App.HasToken(r.ctx, nil)
+}
 
 // Stock implements call.Driver.
 func (r *run) Stock() call.Stock { return r.stock }

@@ -72,7 +72,7 @@ func (g *Generator) startBadTokens() {
 }
 
 func (g *Generator) takeToken() (token.Token, error) {
-	taken := g.tokens.take(1)
+	taken := g.tokens.take(&g.tokens.tokens, 1)
 	if len(taken) == 0 {
 		return token.Token{}, errNoToken
 	}

@@ -10,8 +10,9 @@ import (
 
 	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/token"
 )
 
 // An app is what a running phone has: the real client, or a light phone.
@@ -69,23 +70,23 @@ func (lightApp) Sending(ctx context.Context, r *lean.Request) {
 // firstBatch is how many tokens the client asks for when it has none.
 const firstBatch = 8
 
-func (l lightApp) HasToken(ctx context.Context) bool {
+func (l lightApp) HasToken(ctx context.Context, m *manifest.Manifest) bool {
 	a := sessionOf(ctx).asking
 	if a == nil { // a refetch, to which no token is lent
 		return false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.tokensLeft > 0 && l.g.tokens.has()
+	return a.tokensLeft > 0 && l.g.tokens.has(m)
 }
 
-func (l lightApp) TakeToken(ctx context.Context) (token.Token, error) {
-	a, bought := sessionOf(ctx).asking, !l.HasToken(ctx)
+func (l lightApp) TakeToken(ctx context.Context, m *manifest.Manifest) (device.Token, error) {
+	a, bought := sessionOf(ctx).asking, !l.HasToken(ctx, m)
 	if bought {
 		toIssuer, hangUp := l.g.toIssuers(a.link)
 		defer hangUp()
-		if err := l.g.tokens.fetch(ctx, toIssuer, firstBatch); err != nil {
-			return token.Token{}, err
+		if err := l.g.tokens.fetchUnder(ctx, toIssuer, m.Token, firstBatch); err != nil {
+			return device.Token{}, err
 		}
 	}
 	a.mu.Lock()
@@ -94,7 +95,10 @@ func (l lightApp) TakeToken(ctx context.Context) (token.Token, error) {
 	if bought {
 		a.tokensLeft = math.MaxInt
 	}
-	return l.g.takeToken()
+	if taken := l.g.tokens.take(l.g.tokens.under(m), 1); len(taken) > 0 {
+		return taken[0], nil
+	}
+	return device.Token{}, errNoToken
 }
 
 var errNoToken = problem.New(problem.Unavailable, "the drill's pool has no token")

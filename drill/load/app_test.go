@@ -6,7 +6,7 @@ import "testing"
 func TestARefetchHasNoToken(t *testing.T) {
 	g := &Generator{ctx: t.Context()}
 	refetch := &session{g: g, phone: &phone{light: true}}
-	if (lightApp{g}).HasToken(refetch.context()) {
+	if (lightApp{g}).HasToken(refetch.context(), nil) {
 		t.Error("a refetch was lent a token")
 	}
 }

@@ -25,6 +25,8 @@ type fleet struct {
 	root    *trustroot.Root
 	latest  atomic.Pointer[view.Verified]
 	rotated atomic.Pointer[rotation]
+	// newKey is called after each change of the token key.
+	newKey func()
 }
 
 // A rotation is the latest change of the token key that the generator has seen.
@@ -72,6 +74,7 @@ func (f *fleet) refresh(ctx context.Context, t http.RoundTripper) error {
 		if from := last.Manifest().Token; from.Epoch+1 == v.Manifest().Token.Epoch { // Issuers sign under no older key.
 			f.rotated.Store(&rotation{from, time.Now(), v.Checkpoint().Size})
 		}
+		f.newKey()
 	}
 	return nil
 }

@@ -157,6 +157,7 @@ func (g *Generator) Run(ctx context.Context) error {
 	}
 	go g.fleet.follow(ctx, own)
 	go g.tokens.refill(ctx, own)
+	go g.tokens.keepAhead(ctx, own)
 	for _, pool := range g.pools {
 		go pool.fill(ctx)
 	}

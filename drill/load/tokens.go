@@ -49,10 +49,13 @@ type tokenPool struct {
 	// earlier holds tokens under the key before a recent rotation, for phones whose view is older than that.
 	// Such a phone cannot use the new key's, and a real one would still hold the old key's.
 	earlier []device.Token
+	// ahead holds tokens under coming keys. See keepAhead.
+	ahead []device.Token
 }
 
 func (p *tokenPool) init(g *Generator) {
 	p.g, p.reserve, p.wake = g, 2*refillBatch+int(tokensAtHand*g.rate()), make(chan struct{}, 1)
+	g.fleet.newKey = p.sortAgain
 }
 
 // earn accounts for one question.
@@ -65,61 +68,93 @@ func (p *tokenPool) earn() {
 	}
 }
 
-// take removes up to n of the oldest tokens.
-func (p *tokenPool) take(n int) []device.Token {
+// take removes up to n of the oldest tokens of one of the pool's lists.
+func (p *tokenPool) take(from *[]device.Token, n int) []device.Token {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	n = min(n, len(p.tokens))
-	taken := slices.Clone(p.tokens[:n])
-	p.tokens = p.tokens[n:]
+	n = min(n, len(*from))
+	taken := slices.Clone((*from)[:n])
+	*from = (*from)[n:]
 	return taken
 }
 
-func (p *tokenPool) has() bool {
+// under returns the list that serves a phone with a manifest, which may be nil.
+func (p *tokenPool) under(m *manifest.Manifest) *[]device.Token {
+	switch own := p.g.fleet.view().Manifest().Token.Epoch; {
+	case m == nil || m.Token.Epoch == own:
+		return &p.tokens
+	case m.Token.Epoch > own:
+		return &p.ahead
+	default:
+		return &p.earlier
+	}
+}
+
+func (p *tokenPool) has(m *manifest.Manifest) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.tokens) > 0
+	return len(*p.under(m)) > 0
+}
+
+// pays reports whether a phone with a manifest would use tokens of an epoch.
+func pays(m *manifest.Manifest, epoch uint32) bool {
+	return epoch == m.Token.Epoch || !m.StandIn && slices.ContainsFunc(m.TokenAccepted, func(k manifest.TokenKey) bool { return k.Epoch == epoch })
 }
 
 func (p *tokenPool) add(tokens []device.Token) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r := p.g.fleet.recentRotation()
+	r, m := p.g.fleet.recentRotation(), p.g.fleet.view().Manifest()
 	for _, t := range tokens {
-		if r != nil && t.Epoch == r.from.Epoch {
+		switch t.Reserved = t.Epoch > m.Token.Epoch; {
+		case t.Reserved:
+			p.ahead = append(p.ahead, t)
+		case r != nil && t.Epoch == r.from.Epoch:
 			p.earlier = append(p.earlier, t)
-		} else {
+		case pays(m, t.Epoch):
 			p.tokens = append(p.tokens, t)
 		}
 	}
 }
 
+// sortAgain follows a change of the key. The new one's reserve comes into use, and the last one's tokens may have ended.
+func (p *tokenPool) sortAgain() {
+	m := p.g.fleet.view().Manifest()
+	p.mu.Lock()
+	moved := p.ahead
+	p.ahead, p.earlier = nil, nil
+	p.tokens = slices.DeleteFunc(p.tokens, func(t device.Token) bool {
+		if !pays(m, t.Epoch) {
+			moved = append(moved, t)
+		}
+		return !pays(m, t.Epoch)
+	})
+	p.mu.Unlock()
+	p.add(moved)
+	poke(p.wake)
+}
+
 // takeFor is take for a phone whose checkpoint has that size.
 func (p *tokenPool) takeFor(size uint64, n int) []device.Token {
-	r := p.g.fleet.recentRotation()
-	p.mu.Lock()
-	last := len(p.earlier) - n
-	if r == nil || size >= r.size || last < 0 || p.earlier[last].Epoch != r.from.Epoch {
-		p.mu.Unlock()
-		return p.take(n)
+	var taken []device.Token
+	if r := p.g.fleet.recentRotation(); r != nil && size < r.size {
+		// If the phone's next view ends those tokens, it goes on with the reserve that it would have had.
+		if taken = p.take(&p.earlier, n); len(taken) == n && pays(p.g.fleet.view().Manifest(), r.from.Epoch) {
+			return taken
+		}
 	}
-	defer p.mu.Unlock()
-	taken := slices.Clone(p.earlier[last:])
-	p.earlier = p.earlier[:last]
-	return taken
+	return append(taken, p.take(&p.tokens, n)...)
 }
 
 // keyToRefill returns the key whose tokens the pool has fewer of.
 func (p *tokenPool) keyToRefill() manifest.TokenKey {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r := p.g.fleet.recentRotation(); r != nil {
-		p.earlier = slices.DeleteFunc(p.earlier, func(t device.Token) bool { return t.Epoch != r.from.Epoch })
-		if len(p.earlier) < min(len(p.tokens), p.reserve) {
-			return r.from
-		}
+	m := p.g.fleet.view().Manifest()
+	if r := p.g.fleet.recentRotation(); r != nil && pays(m, r.from.Epoch) && len(p.earlier) < min(len(p.tokens), p.reserve) {
+		return r.from
 	}
-	return p.g.fleet.view().Manifest().Token
+	return m.Token
 }
 
 // peek returns the newest token, and leaves it in the pool.
@@ -133,10 +168,14 @@ func (p *tokenPool) peek() (token.Token, bool) {
 	return t, err == nil
 }
 
-// lend puts up to n tokens into a phone's stored wallet.
+// lend puts up to n tokens into a phone's stored wallet, and one under the next key if it has none.
 func (p *tokenPool) lend(to *phone, n int) {
 	_ = device.Update(context.Background(), &to.storage, func(st *device.State) error { // memory does not fail
 		wallet.Put(&st.Wallet, p.takeFor(st.Trust.Size, n)...)
+		inUse := p.g.fleet.view().Manifest().Token.Epoch
+		if !slices.ContainsFunc(st.Wallet.Tokens, func(t device.Token) bool { return t.Epoch > inUse }) {
+			wallet.Put(&st.Wallet, p.take(&p.ahead, 1)...)
+		}
 		return nil
 	})
 }
@@ -145,12 +184,17 @@ func (p *tokenPool) lend(to *phone, n int) {
 func (p *tokenPool) takeBack(from *phone) {
 	var unused []device.Token
 	_ = device.Update(context.Background(), &from.storage, func(st *device.State) error { // memory does not fail
-		today := slices.DeleteFunc(st.Wallet.Tokens, func(t device.Token) bool { return t.Reserved })
-		keep := min(len(today), tokensAtHand*int(from.asking.Load()))
-		st.Wallet.Tokens = today[:keep]
-		for _, t := range today[keep:] {
-			unused = append(unused, device.Token{Epoch: t.Epoch, Bytes: slices.Clone(t.Bytes)})
-		}
+		inUse, asking := p.g.fleet.view().Manifest().Token.Epoch, int(from.asking.Load())
+		keep := tokensAtHand * asking
+		st.Wallet.Tokens = slices.DeleteFunc(st.Wallet.Tokens, func(t device.Token) bool {
+			if t.Epoch > inUse && asking > 0 {
+				return false
+			}
+			if keep--; keep < 0 && t.Epoch <= inUse+1 { // A purchase that was cut short leaves blanks, of the highest epoch.
+				unused = append(unused, device.Token{Epoch: t.Epoch, Bytes: slices.Clone(t.Bytes)})
+			}
+			return keep < 0
+		})
 		return nil
 	})
 	p.add(unused)
@@ -246,10 +290,6 @@ func (p *tokenPool) newRequest(key *token.PublicKey, count int) (tokenRequest, e
 	return light.NewTokenRequest(key, count), nil
 }
 
-func (p *tokenPool) fetch(ctx context.Context, via http.RoundTripper, count int) error {
-	return p.fetchUnder(ctx, via, p.g.fleet.view().Manifest().Token, count)
-}
-
 func (p *tokenPool) fetchUnder(ctx context.Context, via http.RoundTripper, current manifest.TokenKey, count int) error {
 	key, keyErr := p.parseKey(current.Key)
 	account, accountErr := p.g.newAccount()
@@ -276,6 +316,8 @@ func (p *tokenPool) fetchUnder(ctx context.Context, via http.RoundTripper, curre
 		tokens[i] = device.Token{Epoch: current.Epoch, Bytes: t.Marshal()}
 	}
 	p.add(tokens)
-	p.noteIssued(len(tokens))
+	if current.Epoch <= p.g.fleet.view().Manifest().Token.Epoch { // A reserve stands for earlier days' purchases.
+		p.noteIssued(len(tokens))
+	}
 	return nil
 }
