@@ -1,0 +1,46 @@
+# How phones and gateways get past a lost token key
+
+**Problem.** A ledger that trusts no disk loses a shard's open tokens whenever a quorum loses its memory together. The cure is a new token key. But phones refuse a key that comes within an hour of the last, since a brief key marks the few who saw it, and each change uses up a day of their reserve.
+So at `3c689641` a shard that lost its spends in a key's first hour stopped every question until that hour ended. With a shard of two stopped, one question in eight waited out its deadline, and phones paid redraws to leave a sound region.
+
+## The bound on keys
+
+| Option | Result |
+|---|---|
+| Rotate early, in the main field | In a prototype, every phone of `3c689641` refused all views with `short-lived-key`, though only one shard of five had broken |
+| A shorter `min_key_lifetime` | An operator could use up a reserve of 14 days in 14 lifetimes, and then time every question against its account |
+| Tags in the nonce, so that one key has several epochs | Needs the same bound, and spare tokens for each tag. Not built |
+| **A stand-in in an extension, and a debt in the phone** | Chosen. Old phones do not see it. New ones follow three at once, and one an hour in the long run |
+
+The prototype charged the debt for a change of key. It now also charges a change of epoch under the same key: the wallet drops reserves by epoch, so an operator could otherwise have emptied one for nothing. That hole was in `3c689641` too.
+`view.TestNoOrderOfStandInsAndRotations…` mixes such moves at random for 12 hours.
+
+A stand-in may last a second, so its tokens must not outlive it. The wallet keeps them flagged as reserve, which it already drops once their key has passed. The prototype set that flag only when it next counted the wallet.
+A batch bought in the background then stayed unflagged, and could leave under the next manifest. The flag is now set at the purchase.
+
+Writing version 4 of the stored view only after a stand-in was considered, and fails: the debt cannot be derived from the main key's deadline, which the controller keeps renewing.
+
+## What a question does
+
+It has four tokens. With a shard down, each try is an even chance, and a new key is due within 20 s.
+
+| Option | Result |
+|---|---|
+| Keep the third token until the deadline, as `3c689641` did | One in eight fails, and never takes the fourth |
+| Take the fourth at once | One in sixteen fails, by calculation, with nothing left for the new key |
+| **Keep the fourth for the new key, or for the last 3 s** | Chosen |
+
+- A first draft also kept the fourth token that long after `token-expired`. A restored wallet then had no time left for its visit to an issuer, which `TestRefusalsRenewAWalletSeldom` showed. A gateway says that only once the key is logged, so the wait is now 4 s.
+- The fourth token came from an issuer whenever three had expired, with up to 4 s of pauses, though the reserve had one. It no longer does.
+- With several regions a manifest's main field lists no shards, so phones took every region for one shard, and never tried a second token there. They now do.
+
+## Outages and the steering alarm
+
+Behind one proxy, 150 of 157 failures in an outage of the ledger said `steering-suspected`. Believing a gateway's `ledger-unavailable` would end that, and would let any gateway steer unnoticed. So the word still counts for nothing after a draw.
+Instead a device that has cause asks before it draws, as it does in a shortage of nodes, and fails there.
+
+- The first draft added a field by which a gateway said that no shard votes. It was never sent: relays refuse questions themselves when every gateway lacks the ledger. Their 503 is the signal now.
+- Holding a wary device at any failure of that request kept a hostile relay from ever raising the alarm, and three tests of it failed. It now goes on to draw unless the failure is that 503.
+- Questions that already hold a seat still count, such as the later turns of eight chats behind one proxy.
+
+One question had ended `offline` as the issuers came back, and could not be repeated. One way to that is a token that comes just before the deadline, and a relay that is then slow. A test shows it, and it is now `unavailable`. Whether it was that question's way is not known.
