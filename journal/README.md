@@ -114,6 +114,8 @@ So are its paths and the names of its tests: older entries come from before the 
 - [monitor](monitor.md): What a monitor calls an alert
 - [monitor-alerts](monitor-alerts.md): What the monitor takes for a rollout, and when it stops saying that all is well
 - [exact-quota](exact-quota.md): An exact quota
+- [issuers-in-faults](issuers-in-faults.md): Issuers beside a stopped shard, a break and a silent peer
+- [stand-in-keys](stand-in-keys.md): How phones and gateways get past a lost token key
 - [fresh-checkpoints](fresh-checkpoints.md): Who may say that nothing later exists
 - [replacement-ids](replacement-ids.md): A replacement has a random ID
 - [judged-once](judged-once.md): Judging a question once

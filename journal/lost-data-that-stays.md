@@ -64,7 +64,7 @@ It could instead keep its peers' ended runs in its journal, which was not tried.
 |---|---|---|
 | Three copies of a question each win one vote | [Attempt](bugs/hedges-burn-a-token.md) | `ledger.TestKnownIssueThreeCopiesCanEachWinOneVote` |
 | The ledger answers over 6 s late | [Proof](bugs/hedges-burn-a-token.md), while no token gets a second yes | `ledger.TestKnownIssueASpendThatIsAnsweredVeryLateLosesItsToken` |
-| An upload is cut after its first 64 KiB | [Attempt](bugs/quic-and-tcp-burn-a-token.md) | `gateway.TestKnownIssueAnUploadThatIsCutAfter64KiBCostsItsToken` |
+| An upload is cut after its first 64 KiB | [Attempt](bugs/quic-and-tcp-burn-a-token.md) | `gateway.TestKnownIssueAnUploadThatIsCutAfter96KiBCostsItsToken` |
 | An issuer crashes under a request, or no peer hears what it signed | Proof, and an [attempt](exact-quota.md) | `issuer.TestKnownIssueACrashCostsTheBatchOfARequestThatIsUnderWay` |
 
 **Three copies.** The attempt had every spender ask the replicas in one order at all times, and the second only after a yes. The split vote then did not show in a minute of tries.

@@ -22,10 +22,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | The same after a peer's refill | `sim.ASpenderOfTheLastReleaseVoidsAfterAPeersRefill` | [The cost of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
 | One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore`, `sim.AReplicaThatWentDownBeforeItVoidedVoidsALaterEpoch` | [Attempt](bugs/shard-voided-once-more.md), and [the cost of a fix](bugs/crash-forgets-an-old-peer.md) |
-| An issuer's crash | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit` | [Peers' credit](bugs/crash-loses-peers-credit.md), [its own](bugs/planned-restart-loses-credit.md), [the batch](lost-data-that-stays.md#tokens-and-quota) |
-| A repeat is charged, and two claims of a slot | `issuer.ARepeatIsChargedIfNoPeerHeardThatItWasSigned`, `ledger.ARivalsOneVoteKeepsAnOwnerFromRepeatingItsClaim` | [Attempt](exact-quota.md) |
-| Three copies, and a cut upload | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter64KiBCostsItsToken` | [Attempts](lost-data-that-stays.md#tokens-and-quota) |
-| A lagging deputy charges the reserve | `issuer.ALaggingDeputyMakesTheNewKeyPassForAComingOne` | [Choice](fresh-checkpoints.md) |
 | llama.cpp alters answers, and forbids values | `model.LlamaAltersAnswersWhoseCallsOnlyItCanRead` | [Attempts](bugs/server-read-calls-alter-answers.md) |
 | No further properties | `schema.AnObjectGetsNoFurtherPropertyUnlessItSaysSo` | [Attempt](bugs/open-object-never-ends.md) |
 | `--reasoning-format none` | `model.ASchemaStopsUnpartedReasoningThatEndsInSeveralMarks` | [The rest of a fix](bugs/schema-stops-unparted-reasoning.md) |
@@ -114,6 +110,10 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A lost history's second token | [The call would fail instead](later-turns.md) | |
 | A restored `Storage` | [It looks like a gateway that lies](bugs/own-storage-can-be-sent-to-issuer.md) | `scenario.ARestoreOfEveryRecordRefillsTheBudget` |
 | A quota that ends while an issuer is down | [That issuer may hold credit](bugs/doubt-was-quota-exceeded.md) | |
+| An issuer's crash | [A crash before the reply looks like one after it](lost-data-that-stays.md#tokens-and-quota). Storing [its own credit](bugs/planned-restart-loses-credit.md) or [a peer's](bugs/crash-loses-peers-credit.md) would let a copy of the disk give it twice | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit` |
+| Three copies, and a cut upload | A token may be lost, and [each cure costs more](issuers-in-faults.md#tokens-that-are-lost-and-stay-so) | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter96KiBCostsItsToken` |
+| A stopped shard's quota, and a contested slot | [Only that shard knows what was used](issuers-in-faults.md#a-stopped-shard) | |
+| A lagging deputy charges the reserve | [The other choice stops issuance while the log is down](fresh-checkpoints.md). No bound on the quota breaks | `issuer.ALaggingDeputyMakesTheNewKeyPassForAComingOne` |
 | SDKs that end quietly, llama.cpp's caches, stock nginx | [Other programs](sdks-that-lose-errors.md) | `interop.NginxShowsAGatewayThePhonesTreeSize` |
 | A further hop of HTTP/1.0 that writes no `Via` | [The proxy gets the same bytes either way](streams-over-http-1.0.md) | `proxy.AFurtherHopOfHTTP10PassesACutAnswerForWhole` |
 | Replaced old log machines fork the log | [They talk only to witnesses, which cannot tell releases apart](lost-data-that-stays.md#the-log) | `log.ReplacedMachinesOfTheLastReleaseForkTheLog` |

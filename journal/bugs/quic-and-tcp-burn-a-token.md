@@ -24,4 +24,4 @@ Checking the seat at the head and putting off only the spend was weighed. A rela
 **Tests.** `gateway.TestAnUploadThatIsCutShortCostsNoToken`, `transport.TestTheCallerLearnsThatTCPRepeatsEarlyData`, and a case of `question.TestScripts`.
 
 **Costs.** The spend no longer overlaps an upload of up to 64 KiB, and a refusal of such a message waits for the upload's end. A token that really is dead costs 2 s more if its message went twice.
-An upload that is cut after its first 64 KiB still costs its token (`gateway.TestKnownIssueAnUploadThatIsCutAfter64KiBCostsItsToken`): waiting for more would let a stranger who has paid nothing fill a gateway's memory. It was [tried](../lost-data-that-stays.md).
+An upload that is cut after its first 64 KiB still costs its token (`gateway.TestKnownIssueAnUploadThatIsCutAfter96KiBCostsItsToken`): waiting for more would let a stranger who has paid nothing fill a gateway's memory. It was [tried](../lost-data-that-stays.md).
