@@ -94,6 +94,9 @@ So are its paths and the names of its tests: older entries come from before the 
 - [providers](providers.md): Real providers' JWTs and key sets
 - [own-grammar](own-grammar.md): The node's own grammar
 - [reading-the-models-text](reading-the-models-text.md): The node, not llama.cpp, looks for stop strings and reasoning
+- [unread-calls-are-refused](unread-calls-are-refused.md): Tools whose calls the node cannot read are refused
+- [calls-without-guessing](calls-without-guessing.md): Reading calls without guessing
+- [patterns-that-go-reads](patterns-that-go-reads.md): Patterns may use what Go reads
 
 ## The ledger and the log
 

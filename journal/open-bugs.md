@@ -22,10 +22,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | The same after a peer's refill | `sim.ASpenderOfTheLastReleaseVoidsAfterAPeersRefill` | [The cost of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
 | Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
 | One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore`, `sim.AReplicaThatWentDownBeforeItVoidedVoidsALaterEpoch` | [Attempt](bugs/shard-voided-once-more.md), and [the cost of a fix](bugs/crash-forgets-an-old-peer.md) |
-| llama.cpp alters answers, and forbids values | `model.LlamaAltersAnswersWhoseCallsOnlyItCanRead` | [Attempts](bugs/server-read-calls-alter-answers.md) |
-| No further properties | `schema.AnObjectGetsNoFurtherPropertyUnlessItSaysSo` | [Attempt](bugs/open-object-never-ends.md) |
-| `--reasoning-format none` | `model.ASchemaStopsUnpartedReasoningThatEndsInSeveralMarks` | [The rest of a fix](bugs/schema-stops-unparted-reasoning.md) |
-| A token past a call's mark | `model.AModelsOwnTokenPastAMarkCrashesLlama`, script `token-past-trigger` | [The rest of a fix](bugs/token-past-trigger-crashes-server.md) |
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | Script `browser-loses-two-relays` | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
@@ -34,7 +30,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
 | A server fails long prompts | `model.AServerThatNeverReadALongPromptKeepsItsSeat` | [Three options](bugs/long-prompts-keep-seat.md) |
 | A server fails every chat, and embeds | `model.AServerThatFailsEveryChatPassesForOneThatOnlyEmbeds` | The node ends once a chat is answered, and no more was tried |
-| zod's four strings | `schema.FourOfZodsStringsAreRefused` | Not tried |
 | A sideways JPEG | `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` | [Attempt](bugs/sideways-progressive-is-rejected.md) |
 | An orientation outside EXIF | `photo.AnOrientationOutsideEXIFIsDropped` | [Not tried](bugs/orientation-outside-exif.md) |
 | An MP3 inside a WAV | `model.AnMP3InsideAWAVIsCalledTooShort` | [Not tried](bugs/mp3-inside-wav.md) |
@@ -74,7 +69,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |
 | Hundreds of addresses | `admit.HundredsOfAddressesKeepNewQuestionsOut` | The same |
 | A route of over 600 ms | `gateway.ARouteOfOver600msIsTakenForAQueue` | [The rest of a fix](bugs/longer-route-to-gateways-throttles-relays.md) |
-| A chat keeps its slot | `model.AChatThatIsNotStreamedOutlastsItsPhone` | [Attempts](bugs/unstreamed-chat-keeps-slot.md) |
 | Embeddings wait for chats | `model.TextsThatAreKeptApartEachWaitForAChat` | [The cost of a fix](bugs/pooled-vectors-lose-text.md) |
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](standby-connections.md) |
@@ -108,6 +102,9 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |
 | A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken`, `model.ACrashEndsQuestionsBesideAHeavyPhoto` |
 | A lost history's second token | [The call would fail instead](later-turns.md) | |
+| No further properties | [A small model that may add them never stops](unread-calls-are-refused.md#objects-that-do-not-mention-further-properties) | `schema.AModelIsShownWhichObjectsItsGrammarCloses` |
+| Patterns that look ahead | [No matcher checks them in bounded time](patterns-that-go-reads.md) | `schema.OnlyZodsStringsThatLookAheadAreRefused` |
+| Texts between tags | [The template writes two values alike](calls-without-guessing.md) | `model.ATextBetweenTagsEndsWhereItsModelMeant` |
 | A restored `Storage` | [It looks like a gateway that lies](bugs/own-storage-can-be-sent-to-issuer.md) | `scenario.ARestoreOfEveryRecordRefillsTheBudget` |
 | A quota that ends while an issuer is down | [That issuer may hold credit](bugs/doubt-was-quota-exceeded.md) | |
 | An issuer's crash | [A crash before the reply looks like one after it](lost-data-that-stays.md#tokens-and-quota). Storing [its own credit](bugs/planned-restart-loses-credit.md) or [a peer's](bugs/crash-loses-peers-credit.md) would let a copy of the disk give it twice | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit` |

@@ -618,6 +618,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [stolen-order-lost-to-the-schedule](stolen-order-lost-to-the-schedule.md): `key rotate --stolen` did nothing if the key rotated while it waited
 - [stop-button-bans-words-for-a-day](stop-button-bans-words-for-a-day.md): Words whose answer was stopped 15 times were refused for a day
 - [stop-costs-recurrent-model-its-cache](stop-costs-recurrent-model-its-cache.md): A stop string cost a hybrid model its cache
+- [stop-ends-reasoning](stop-ends-reasoning.md): A stop string ended the reasoning, so there was no answer
 - [stop-shifts-logprobs](stop-shifts-logprobs.md): Log probabilities were dropped or merged
 - [stopped-answer-ends-chat](stopped-answer-ends-chat.md): After Stop, every later turn was rejected
 - [stopped-proxy-cuts-slow-reader-cleanly](stopped-proxy-cuts-slow-reader-cleanly.md): A stopped proxy cuts a slow reader's answer with no error
@@ -715,6 +716,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [whole-jpeg-rejected](whole-jpeg-rejected.md): A whole progressive JPEG was rejected as cut short
 - [whole-logprobs-with-tools](whole-logprobs-with-tools.md): A chat with tools and `logprobs` was refused
 - [withdrawn-key-looks-like-an-outage](withdrawn-key-looks-like-an-outage.md): A JWT under a withdrawn key looks like an outage
+- [withheld-answer-breaks](withheld-answer-breaks.md): A withheld answer was passed on only after its model had failed
 - [witness-clocks-leap](witness-clocks-leap.md): A leap of the witnesses' clocks outlasted its cure
 - [witness-clocks-stop-the-log](witness-clocks-stop-the-log.md): Witnesses' clocks that kept to the manual stopped the log
 - [witness-retires-authority-in-use](witness-retires-authority-in-use.md): A witness could retire a TLS authority that it still used

@@ -11,3 +11,5 @@ A model whose reasoning ends in more than one mark, such as gpt-oss, still gets 
 With gpt-oss's marks on the tiny model, a question in JSON mode even ends in `model-failed`, whether or not the model means to reason. gpt-oss itself was not tried.
 
 **Test.** `model.TestAModelWhoseReasoningStaysInTheTextReasonsUnderAGrammar`, on real llama.cpp.
+
+**Since ended** by [a refusal](../unread-calls-are-refused.md), whose test took the place of those for the rest of this bug.

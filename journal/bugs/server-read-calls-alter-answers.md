@@ -26,3 +26,5 @@ Our first rule for that took any last word with a bracket, and an independent te
 | Put back the white space that the first token has lost | The stream shows it only if that token has words too. An indentation is mostly a token of its own, which gets no event. And some tokenizers begin every answer with a space, so an error would fail them all. Not built |
 
 **Tests.** `model.TestLlamasOwnGrammarAllowsAnEscapedSlash`, `TestAnAnswerWhoseLastTokenLlamaHasCutFails` and `TestAClosingMarkThatBeginsWithinATokenIsNoLoss`. `TestKnownIssueLlamaAltersAnswersWhoseCallsOnlyItCanRead` shows four faults that are left. An answer with `logprobs` does not stream, and is not watched.
+
+**Since ended** by [a refusal](../unread-calls-are-refused.md), whose test took the place of those for the rest of this bug.

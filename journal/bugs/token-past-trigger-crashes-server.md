@@ -22,3 +22,5 @@ A model can still write such a token by itself, or be talked into it. That ends 
 
 **Tests.** `model.TestNoBiasCanPushATokenPastTheMarkOfACallThatLlamaBinds`, on real llama.cpp. The tests' model now gets its biases behind the node.
 `model.TestKnownIssueAModelsOwnTokenPastAMarkCrashesLlama` and `e2e/known/testdata/token-past-trigger` show the rest. The script's model now writes the token with no bias.
+
+**Since ended** by [a refusal](../unread-calls-are-refused.md), whose test took the place of those for the rest of this bug.

@@ -17,3 +17,5 @@ The slot is held for at most the rest of one answer, which a phone that stayed w
 Templates with bare JSON, such as Llama 3's, [no longer have the fault](braces-fail-beside-bare-calls.md), since the node now reads their calls.
 
 **Test.** `model.TestKnownIssueAChatThatIsNotStreamedOutlastsItsPhone` is expected to fail, on a stand-in.
+
+**Since ended** by [a refusal](../unread-calls-are-refused.md), whose test took the place of those for the rest of this bug.
