@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -83,7 +84,22 @@ func (h *host) watchMachine(ctx context.Context) {
 	h.history.Add(&record.Host{
 		Name: h.self().Name, Span: time.Since(began), Packets: last.Packets - first.Packets,
 		Total: last.Total - first.Total, Idle: last.Idle - first.Idle, Stolen: last.Stolen - first.Stolen,
+		Kernel: last.Kernel - first.Kernel, Disk: last.Disk - first.Disk, Queued: last.Queued - first.Queued, Roles: h.roles(),
 	})
+}
+
+// roles names the roles of this host's machines, and its phones.
+func (h *host) roles() string {
+	var names []string
+	for _, role := range []mtls.Role{mtls.Relay, mtls.Gateway, mtls.Platform, mtls.Ledger, mtls.Issuer, mtls.Log, mtls.Witness} {
+		if slices.Contains(h.hostsOf(role), uint16(h.index)) {
+			names = append(names, string(role))
+		}
+	}
+	if len(h.self().Shares) > 0 {
+		names = append(names, "phones")
+	}
+	return strings.Join(names, ", ")
 }
 
 // readMachine returns the kernel's counts since it started.
@@ -95,7 +111,14 @@ func readMachine() (record.Host, error) {
 	stat, statErr := fs.Stat()
 	devices, netErr := fs.NetDev()
 	cpu, packets := stat.CPUTotal, devices.Total()
+	var queued time.Duration
+	if pressure, err := fs.PSIStatsForResource("cpu"); err == nil && pressure.Some != nil { // which not every kernel keeps
+		queued = time.Duration(pressure.Some.Total) * time.Microsecond
+	}
 	return record.Host{
+		Kernel:  workload.Seconds(cpu.System + cpu.IRQ + cpu.SoftIRQ).Duration(),
+		Disk:    workload.Seconds(cpu.Iowait).Duration(),
+		Queued:  queued,
 		Total:   workload.Seconds(cpu.User + cpu.Nice + cpu.System + cpu.Idle + cpu.Iowait + cpu.IRQ + cpu.SoftIRQ + cpu.Steal).Duration(),
 		Idle:    workload.Seconds(cpu.Idle + cpu.Iowait).Duration(),
 		Stolen:  workload.Seconds(cpu.Steal).Duration(),

@@ -256,6 +256,7 @@ func (r *Control) code(c *codec) {
 
 func (r *Host) code(c *codec) {
 	text(c, &r.Name)
-	number(c, &r.Span, &r.Total, &r.Idle, &r.Stolen)
+	text(c, &r.Roles)
+	number(c, &r.Span, &r.Total, &r.Idle, &r.Stolen, &r.Kernel, &r.Disk, &r.Queued)
 	number(c, &r.Packets)
 }

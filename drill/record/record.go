@@ -321,9 +321,15 @@ type Control struct {
 // Host is what a computer did in the scored time.
 type Host struct {
 	Name string
+	// Roles names what it ran.
+	Roles string
 	// Span is how long it was watched. Total, Idle and Stolen are sums over its cores.
 	Span, Total, Idle, Stolen time.Duration
-	Packets                   int64 // received and sent, on all interfaces
+	// Kernel is the part of the busy time that went to system calls and interrupts, and Disk the part of Idle in which a disk was awaited.
+	Kernel, Disk time.Duration
+	// Queued is how long some thread was ready and had no core, by the kernel's pressure stall information.
+	Queued  time.Duration
+	Packets int64 // received and sent, on all interfaces
 }
 
 // Trouble is something wrong with the run itself, such as a server that died unprovoked or records

@@ -95,8 +95,12 @@ func (s *sketch) add(d time.Duration) {
 	if *s == nil {
 		*s = sketch{}
 	}
+	(*s)[stepOf(d)]++
+}
+
+func stepOf(d time.Duration) int {
 	us := max(min(d, longestWait).Microseconds(), 10)
-	(*s)[int(math.Ceil(math.Log(float64(us))/math.Log(sketchStep)))]++
+	return int(math.Ceil(math.Log(float64(us)) / math.Log(sketchStep)))
 }
 
 func (s sketch) ms(q float64) Value {

@@ -59,6 +59,7 @@ type Report struct {
 	AddedFirstMs map[string]Spread `json:"added_first_ms"`
 	AddedChunkMs Spread            `json:"added_chunk_ms"`
 	ControlMs    map[string]Spread `json:"control_ms"`
+	Stages       Stages            `json:"stages"`
 	Hosts        []Host            `json:"hosts"`
 
 	FabricCPUUsPerAnswer  map[string]Value `json:"fabric_cpu_us_per_answer"`
@@ -97,7 +98,11 @@ func (h *histogram) spread() Spread {
 // A Host is how hard one computer worked in the scored time.
 type Host struct {
 	Name          string `json:"name"`
+	Roles         string `json:"roles"`
 	BusyPercent   Value  `json:"busy_percent"`
+	KernelPercent Value  `json:"kernel_percent"` // a part of the busy time
+	DiskPercent   Value  `json:"disk_percent"`   // idle, and waiting for a disk
+	QueuedPercent Value  `json:"queued_percent"` // the time in which some thread waited for a core
 	StolenPercent Value  `json:"stolen_percent"` // the time for which its hypervisor ran something else
 	PacketsPerS   Value  `json:"packets_per_s"`
 }
@@ -125,7 +130,7 @@ func (s *Summary) Report() (*Report, error) {
 		InterruptedAnswers: s.Counts[interrupted], Resumes: s.Counts[resumes], AskedByLightPhones: s.Counts[askedLightly],
 		Redraws: s.Counts[redraws], LaterTurnsRedraws: s.Counts[laterRedraws],
 		ControlMs:    map[string]Spread{"one_trip": s.Control[0].spread(), "two_trips": s.Control[1].spread()},
-		AddedFirstMs: map[string]Spread{}, AddedChunkMs: s.Chunks.spread(),
+		AddedFirstMs: map[string]Spread{}, AddedChunkMs: s.Chunks.spread(), Stages: s.Stages.report(),
 		BytesPerRefetch:       ratio(s.Counts[refetchBytes], s.Counts[refetches]),
 		TokensPerAnswer:       ratio(s.Counts[tokensBurnt], answered),
 		TokensIssuedPerAnswer: ratio(s.Counts[tokensIssued], s.Counts[completed]),
@@ -201,6 +206,7 @@ func (r *Report) addHosts() {
 	for _, h := range r.summary.Hosts {
 		r.Hosts = append(r.Hosts, Host{
 			Name: h.Name, BusyPercent: 100 * ratio(h.Total-h.Idle-h.Stolen, h.Total), StolenPercent: 100 * ratio(h.Stolen, h.Total),
+			Roles: h.Roles, KernelPercent: 100 * ratio(h.Kernel, h.Total), DiskPercent: 100 * ratio(h.Disk, h.Total), QueuedPercent: 100 * ratio(h.Queued, h.Span),
 			PacketsPerS: ratio(h.Packets, h.Span.Seconds()),
 		})
 	}

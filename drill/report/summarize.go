@@ -26,6 +26,7 @@ func Summarize(plan *workload.Plan, h record.History, part string, expected []st
 		vanished: map[record.ID]*vanished{},
 		targets:  map[target]bool{},
 		prefills: map[record.ID]*prefill{},
+		unopened: map[record.ID]journey{},
 	}
 	for _, row := range plan.Pass {
 		z.Cells = append(z.Cells, make([]cell, len(row.Slices())))
@@ -61,6 +62,7 @@ type summarizer struct {
 	vanished    map[record.ID]*vanished
 	targets     map[target]bool
 	prefills    map[record.ID]*prefill
+	unopened    map[record.ID]journey // timed answers whose node's note is yet to come
 }
 
 // A prefill is a question that counts in some slices of prefill_ratio, once a node's note says that it was read.
@@ -93,6 +95,10 @@ func (z *summarizer) add(r record.Record) {
 		}
 		if v := z.vanished[r.Question]; v != nil {
 			v.freed = r.At + r.Service
+		}
+		if j, ok := z.unopened[r.Question]; ok && j.token == r.Token {
+			z.Stages.add(j, r.At)
+			delete(z.unopened, r.Question)
 		}
 		if p := z.prefills[r.Question]; p != nil {
 			for _, c := range p.cells {
@@ -257,6 +263,9 @@ func (z *summarizer) question(q *record.Question) {
 	}
 	if !q.Targeted {
 		sec.Waits.add(o.wait)
+		if j, ok := journeyOf(q); ok {
+			z.unopened[q.ID] = j
+		}
 	}
 	for _, d := range o.chunks {
 		z.Chunks.add(d)

@@ -21,7 +21,7 @@ import (
 )
 
 // summaryVersion is the version of the stored form of a Summary.
-const summaryVersion = 2
+const summaryVersion = 3
 
 // A Summary is what one or more histories of a run add up to. Its counts leave out warm-up.
 type Summary struct {
@@ -53,6 +53,7 @@ type Summary struct {
 	// LightLate is Late for light phones, whose lateness is no part of any wait.
 	LightLate histogram
 	Control   controls
+	Stages    stageTally
 	Hosts     []record.Host
 	Cells     [][]cell // by pass row and slice
 	Seconds   []second
@@ -160,6 +161,7 @@ func (s *Summary) Merge(o *Summary) error {
 	s.Late.merge(&o.Late)
 	s.LightLate.merge(&o.LightLate)
 	s.Control.merge(&o.Control)
+	s.Stages.merge(&o.Stages)
 	for i, row := range o.Cells {
 		for j := range row {
 			s.Cells[i][j].merge(&row[j])

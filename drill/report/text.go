@@ -29,6 +29,10 @@ func (r *Report) Text() string {
 	for _, c := range r.Classes() {
 		fmt.Fprintf(w, "%s\t%d\t%v\t%v\t%v\t%v\n", c.Name, c.Samples, c.P50, c.P90, c.P99, c.P999)
 	}
+	fmt.Fprint(w, "\nstage of the wait, ms\tmean\tp50\tp90\tp99\tmean of the slowest 1%\n")
+	for _, s := range r.Stages.Each {
+		fmt.Fprintf(w, "%s\t%v\t%v\t%v\t%v\t%v\n", s.Name, s.Mean, s.P50, s.P90, s.P99, s.SlowestMean)
+	}
 	if len(r.Hosts) > 0 {
 		const shown = 8
 		fmt.Fprint(w, "\nhost, most stolen first\tbusy, %\tstolen, %\tpackets/s\n")
