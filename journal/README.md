@@ -9,6 +9,7 @@ So are its paths and the names of its tests: older entries come from before the 
 ## The goal
 
 - [main-job](main-job.md): The main job and its target
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes, at full size
 - [small-enough-to-audit](small-enough-to-audit.md): Less of our own in the phone and the node
 - [lines-of-the-phone](lines-of-the-phone.md): What the phone links
 - [shared-timers](shared-timers.md): Timers that two programs share
