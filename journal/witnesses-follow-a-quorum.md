@@ -29,7 +29,7 @@ If X were a prefix of every such B, Y would extend X. So X conflicts with some B
 ## What was checked
 
 `witness.TestSimulationNoTwoBranchesGetAQuorum` has a hostile log offer many branches and show every cosignature that it has, beside a hostile witness, restarts and empty disks.
-2,000 schedules gave no two conflicting quorums. With three cosignatures taken for a quorum, seed 28 did.
+500 schedules gave no two conflicting quorums. With three cosignatures taken for a quorum, seed 28 did.
 
 ## What is left
 
