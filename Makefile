@@ -13,7 +13,8 @@ STAMP = -ldflags='-buildid= -X main.version=$(VERSION) -X main.commit=$(COMMIT)'
 LINTER_VERSION = v2.15.0
 LINTER = $(CURDIR)/.tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 PYTHON_TOOLS = .tools/python
-PYTHON_SOURCES = clients/python interop/python experiments/clibrary
+PYTHON_SOURCES = clients/python interop/python experiments/clibrary scripts/vllm
+VLLM ?= $(CURDIR)/.tools/vllm
 NPM_TOOLS = clients/npm/node_modules
 MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
@@ -38,7 +39,7 @@ FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go interna
 
 .PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments
 .PHONY: unit-alone unit-alone-log unit-alone-rest
-.PHONY: e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
+.PHONY: vllm e2e-vllm e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -89,6 +90,7 @@ lint-python: $(PYTHON_TOOLS)/installed
 	$(PYTHON_TOOLS)/bin/ruff check --no-cache --config clients/python/ruff.toml $(PYTHON_SOURCES)
 	$(PYTHON_TOOLS)/bin/ruff format --no-cache --config clients/python/ruff.toml --diff $(PYTHON_SOURCES)
 	$(PYTHON_TOOLS)/bin/mypy --strict --cache-dir $(PYTHON_TOOLS)/cache clients/python/blindlot
+	$(PYTHON_TOOLS)/bin/mypy --strict --ignore-missing-imports --cache-dir $(PYTHON_TOOLS)/cache scripts/vllm
 
 $(NPM_TOOLS)/installed: clients/npm/package-lock.json
 	cd clients/npm && npm ci --no-audit --no-fund --ignore-scripts --loglevel=error
@@ -141,6 +143,17 @@ e2e-quick: PART = -skip 'TestFourHundredDays|TestADayWithoutTheLog'
 e2e-year: PART = -run 'TestFourHundredDays|TestADayWithoutTheLog'
 e2e e2e-quick e2e-year:
 	go test -count=1 -timeout 60m $(PART) ./e2e/...
+
+# Installs a real vLLM for the CPU, and a model for it. Needs Linux on x86, micromamba and 5 GB.
+vllm: $(VLLM)/installed
+
+$(VLLM)/installed: $(wildcard scripts/vllm/*)
+	rm -f $@
+	scripts/vllm/install.sh $(VLLM)
+	touch $@
+
+e2e-vllm: vllm
+	go test -count=1 -timeout 40m ./e2e -run RealVLLM -vllm $(VLLM)
 
 # The runbook's incidents, under load. Needs Linux and promtool.
 incidents:
