@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -91,36 +90,51 @@ func TestASickServerBlamesNoQuestion(t *testing.T) {
 }
 
 func TestAServerThatNoLongerReadsLongPromptsIsGivenUpAndDoesNotStart(t *testing.T) {
-	simulate(t, func(t *testing.T, s *standIn) {
-		long := chatOf(strings.Repeat("rash ", 20_000), `"n":1`)
-		s.says(counted(20_000, 0))
-		if _, err := put(t, s.Engine, chat.Path, long); err != nil {
-			t.Fatal(err)
-		}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStandIn(t)
 		var limit atomic.Int64
-		limit.Store(50_000)
+		limit.Store(1 << 20)
+		s.context = 32_768
 		s.failsIf(func(w http.ResponseWriter, _ *chat.Request, body string) bool {
 			return statusIf(w, 500, int64(len(body)) > limit.Load() || !strings.Contains(body, "messages"))
 		})
-		if !s.askSteadily(t, long) {
+		var err error
+		if s.Engine, err = connect(t.Context(), &launch.Model{}, 0, s.dial); err != nil {
+			t.Fatal(err)
+		}
+		go func() { s.died <- s.Watch(t.Context()) }()
+		limit.Store(50_000) // No user has asked for as much yet.
+		if !s.askSteadily(t, chatOf(strings.Repeat("rash ", 20_000), `"n":1`)) {
 			t.Error("the node kept its server")
 		}
-		limit.Store(5000)
-		if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); !errors.Is(err, faultError) {
+		if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); !errors.Is(err, faultError) || !strings.Contains(err.Error(), "--ctx-size") {
 			t.Errorf("the next node got %v", err)
 		}
 	})
 }
 
-func TestKnownIssueAServerThatNeverReadALongPromptKeepsItsSeat(t *testing.T) {
-	var givenUp bool
-	simulate(t, func(t *testing.T, s *standIn) {
-		s.failsIf(func(w http.ResponseWriter, _ *chat.Request, body string) bool {
-			return statusIf(w, 500, len(body) > 50_000 || !strings.Contains(body, "messages"))
+func TestANodeStartsOnceItsServerHasReadAFullContext(t *testing.T) {
+	for _, bytesPerToken := range []int{1, 3, len(padding)} {
+		synctest.Test(t, func(t *testing.T) {
+			s, longest := newStandIn(t), 0
+			s.context = 4096
+			s.failsIf(func(w http.ResponseWriter, r *chat.Request, body string) bool {
+				if !strings.Contains(body, "messages") {
+					return statusIf(w, 500, true)
+				}
+				tokens := len(wordsOf(r.Messages[0]))/bytesPerToken + 30
+				if tokens >= s.context {
+					http.Error(w, "exceed_context_size_error", http.StatusBadRequest)
+					return true
+				}
+				longest = max(longest, tokens)
+				return false
+			})
+			if _, err := connect(t.Context(), &launch.Model{}, 0, s.dial); err != nil || longest < s.context*63/64-1 {
+				t.Errorf("at %d bytes a token the server read %d tokens: %v", bytesPerToken, longest, err)
+			}
 		})
-		givenUp = s.askSteadily(t, chatOf(strings.Repeat("rash ", 20_000), `"n":1`))
-	})
-	known.Issue(t, !givenUp, "the node gave its server up: %v", givenUp)
+	}
 }
 
 func TestAModelThatSaysNothingToPaddingStarts(t *testing.T) {
@@ -243,52 +257,45 @@ func TestTheFirstFailuresOfAFlakyServerAreNotBlamedOnAQuestion(t *testing.T) {
 	}
 }
 
-func TestAChatIsRejectedOnlyByAServerThatStillOnlyEmbeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStandIn(t)
-		var chats atomic.Bool
-		s.sick.Store(true)
-		s.answer = func(w http.ResponseWriter, r *http.Request, _ string) {
-			if r.URL.Path != chat.Path {
-				io.WriteString(w, `{"data":[{"embedding":[1]}]}`)
-			} else if !statusIf(w, 500, !chats.Load()) {
-				io.WriteString(w, word("a")+ended("stop"))
+func TestOnlyItsReleaseOrItsOwnWordMakesAServerOneThatOnlyEmbeds(t *testing.T) {
+	const sick, encoder = "out of memory", "the current context does not logits computation"
+	for name, c := range map[string]struct {
+		release launch.Model
+		toChats string
+		embeds  bool
+		refusal string
+	}{
+		"a server that fails every chat":  {launch.Model{}, sick, true, `set "model.only_embeds"`},
+		"a release that only embeds":      {launch.Model{OnlyEmbeds: true}, sick, true, ""},
+		"vLLM's option for one":           {launch.Model{Args: []string{"--runner", "pooling"}}, sick, true, ""},
+		"llama.cpp with an encoder":       {launch.Model{}, encoder, true, ""},
+		"such a release on a sick server": {launch.Model{OnlyEmbeds: true}, sick, false, "fails a text to embed"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStandIn(t)
+			s.sick.Store(true)
+			s.answer = func(w http.ResponseWriter, r *http.Request, _ string) {
+				if r.URL.Path == chat.Path {
+					http.Error(w, c.toChats, http.StatusInternalServerError)
+				} else if !statusIf(w, 500, !c.embeds) {
+					io.WriteString(w, `{"data":[{"embedding":[1]}]}`)
+				}
 			}
-		}
-		e, err := connect(t.Context(), &launch.Model{}, 0, s.dial)
-		if err != nil {
-			t.Fatal(err)
-		}
-		go func() { s.died <- e.Watch(t.Context()) }()
-		time.Sleep(5 * time.Minute)
-		if _, err := put(t, e, askPath, "q"); !errors.Is(err, problem.Rejected) || len(s.died) > 0 {
-			t.Errorf("a model that only embeds gave %v, and %d nodes ended", err, len(s.died))
-		}
-		chats.Store(true)
-		if _, err := put(t, e, askPath, "q"); !errors.Is(err, problem.EngineFailed) {
-			t.Errorf("a sound question got %v", err)
-		}
-		if time.Sleep(10 * time.Second); len(s.died) == 0 {
-			t.Error("the node goes on as one that only embeds")
-		}
-	})
-}
-
-func TestKnownIssueAServerThatFailsEveryChatPassesForOneThatOnlyEmbeds(t *testing.T) {
-	known.Simulate(t, func(t *testing.T) {
-		s := newStandIn(t)
-		s.sick.Store(true)
-		s.answer = func(w http.ResponseWriter, r *http.Request, _ string) {
-			if r.URL.Path == chat.Path {
-				http.Error(w, "out of memory", http.StatusInternalServerError)
-			} else {
-				io.WriteString(w, `{"data":[{"embedding":[1]}]}`)
+			e, err := connect(t.Context(), &c.release, 0, s.dial)
+			if err != nil || c.refusal != "" {
+				if err == nil || c.refusal == "" || !strings.Contains(err.Error(), c.refusal) {
+					t.Errorf("%s: the node's start gave %v", name, err)
+				}
+				return
 			}
-		}
-		e, err := connect(t.Context(), &launch.Model{}, 0, s.dial)
-		if err == nil {
-			_, err = put(t, e, askPath, "q")
-		}
-		known.Issue(t, errors.Is(err, problem.Rejected), "a sound question got %v", err)
-	})
+			go func() { s.died <- e.Watch(t.Context()) }()
+			time.Sleep(5 * time.Minute)
+			if _, err := put(t, e, askPath, "q"); !errors.Is(err, problem.Rejected) || len(s.died) > 0 {
+				t.Errorf("%s: a chat gave %v, and %d nodes ended", name, err, len(s.died))
+			}
+			if _, err := put(t, e, chat.EmbeddingsPath, `{"input":"a"}`); err != nil {
+				t.Errorf("%s: a text gave %v", name, err)
+			}
+		})
+	}
 }

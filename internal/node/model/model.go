@@ -95,7 +95,7 @@ func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc
 		first = models[0]
 	}
 	e.server.contextTokens = first.ContextTokens
-	if err := e.tester.start(ctx, &e.server, e.name(""), config.Test); err != nil {
+	if err := e.tester.start(ctx, &e.server, first, config); err != nil {
 		return nil, fmt.Errorf("the model server lists its models, but %w", err)
 	}
 	want, _ := config.Check() // zero for a development fleet's stand-in

@@ -63,10 +63,11 @@ type standIn struct {
 	closed chan struct{}
 	once   sync.Once
 
-	answer func(w http.ResponseWriter, r *http.Request, body string)
-	owner  string
-	sick   atomic.Bool
-	died   chan error
+	answer  func(w http.ResponseWriter, r *http.Request, body string)
+	owner   string
+	context int // in tokens
+	sick    atomic.Bool
+	died    chan error
 }
 
 func (s *standIn) Accept() (net.Conn, error) {
@@ -110,7 +111,7 @@ func (s *standIn) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Context().Value(usedKey{}).(*atomic.Bool).Swap(true):
 		panic(http.ErrAbortHandler) // llama.cpp hangs up after a streamed answer, without having said that it would
 	case r.URL.Path == "/v1/models":
-		fmt.Fprintf(w, `{"data":[{"id":"clinic","owned_by":%q,"meta":{"n_vocab":1}},{"id":"adapter"}]}`, s.owner)
+		fmt.Fprintf(w, `{"data":[{"id":"clinic","owned_by":%q,"meta":{"n_vocab":1,"n_ctx":%d}},{"id":"adapter"}]}`, s.owner, s.context)
 	case bytes.Contains(body, []byte(testQuestion)) && !s.sick.Load():
 		io.WriteString(w, word("13")+ended("length")+done)
 	default:

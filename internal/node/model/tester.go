@@ -34,8 +34,8 @@ type tester struct {
 	// serves says in which media the server answered the test when the node started.
 	serves [media]bool
 
-	// lengthsRead has a bit for the length of each text that the server has answered, rounded down to a power of two.
-	lengthsRead atomic.Uint64
+	// longestRead is how many bytes of padding filled the server's context when the node started.
+	longestRead int
 
 	config launch.Test
 	// nextQuestion counts the release's questions that watch has seen answered rightly.
@@ -51,27 +51,34 @@ type tester struct {
 	failed          instant
 }
 
-// start finds out which kinds of question the server answers, that it answers fast enough and rightly, and that it keeps no cache of prompts.
-func (t *tester) start(ctx context.Context, s *server, name chat.Name, config launch.Test) error {
+// start checks that the server does all that its release says: it answers chats of any length that fits its context, or else it embeds.
+// It must answer fast enough and rightly, and keep no cache of prompts. Whether a model that chats also embeds or reads photos is found by asking.
+func (t *tester) start(ctx context.Context, s *server, model listedModel, release *launch.Model) error {
+	config := release.Test
 	t.server, t.users = &server{transport: s.transport, stall: s.stall, contextTokens: s.contextTokens}, s
-	t.name, t.wanted, t.config = name, make(chan shape, 1), config
+	t.name, t.wanted, t.config = model.ID, make(chan shape, 1), config
 	t.server.progress.tokenTime, s.progress.tokenTime = config.TokenTime(), config.TokenTime()
-	err := t.askCold(ctx, textMedium)
-	if !errors.Is(err, faultStalled) {
-		t.serves[vectorMedium] = t.askVector(ctx) == nil
-	}
-	if err == nil {
-		t.serves[textMedium], t.serves[photoMedium] = true, t.askCold(ctx, photoMedium) == nil
+	var err error
+	if release.Chats() {
 		err = t.askCold(ctx, textMedium)
-	} else if t.serves[vectorMedium] && !errors.Is(err, faultSlow) {
-		err = nil
 	}
-	if err != nil {
+	switch {
+	case !release.Chats() || errors.Is(err, errEncoder):
+		if err := t.askVector(ctx); err != nil {
+			return fmt.Errorf("fails a text to embed: %w", err)
+		}
+		t.serves[vectorMedium] = true
+	case err != nil && !errors.Is(err, faultStalled) && !errors.Is(err, faultSlow) && t.askVector(ctx) == nil:
+		return fmt.Errorf(`fails a test question: %w. If its model is only meant to embed, set "model.only_embeds"`, err)
+	case err != nil:
 		return fmt.Errorf("fails a test question: %w", err)
-	}
-	if t.serves[textMedium] {
-		if err := t.askLong(ctx, firstLongText); err != nil {
-			return fmt.Errorf("fails a long test question: %w", err)
+	default:
+		t.serves = [media]bool{textMedium: true, vectorMedium: t.askVector(ctx) == nil, photoMedium: t.askCold(ctx, photoMedium) == nil}
+		if err := t.askCold(ctx, textMedium); err != nil {
+			return fmt.Errorf("fails a test question: %w", err)
+		}
+		if err := t.fillContext(ctx, model.context()); err != nil {
+			return fmt.Errorf(`fails a test question that fills its context: %w. Lower --ctx-size or --max-model-len, or raise "model.stall"`, err)
 		}
 	}
 	for i := range config.Questions {
@@ -97,20 +104,11 @@ func (t *tester) ask(ctx context.Context, like shape) error {
 	if !t.serves[like.medium] {
 		like.medium = textMedium
 	}
-	switch {
-	case like.medium == vectorMedium:
-		return t.askVector(ctx)
-	case t.serves[textMedium]:
-		return t.askChat(ctx, like)
-	case t.askChat(ctx, shape{}) == nil:
-		return errChatsNow
-	default:
+	if like.medium == vectorMedium || !t.serves[textMedium] {
 		return t.askVector(ctx)
 	}
+	return t.askChat(ctx, like)
 }
-
-// errChatsNow ends a node that has taken its model for one that only embeds. The next node learns the chat template.
-var errChatsNow = errors.New("it answers chats now, and did not when the node started")
 
 // test asks in a shape whose size no user has chosen, so that a failure is held against the server.
 func (t *tester) test(ctx context.Context, in medium) error {
@@ -118,14 +116,14 @@ func (t *tester) test(ctx context.Context, in medium) error {
 }
 
 // testFully is test, followed by a long prompt if the shape has one, and by one of the release's questions. It stays with a question until that is answered rightly.
-// The prompt is no longer than one that the server has answered before, so no user can pick a length that a sound server fails.
+// The prompt is no longer than the one that the server answered at its start, so no user can pick a length that a sound server fails.
 func (t *tester) testFully(ctx context.Context, like shape) error {
 	if !t.unproven.isSet() {
 		t.unproven.mark()
 	}
 	err := t.test(ctx, like.medium)
 	if err == nil {
-		err = t.count(ctx, t.askLong(ctx, min(like.text, t.longestRead())))
+		err = t.count(ctx, t.askLong(ctx, min(like.text, t.longestRead)))
 	}
 	if known := len(t.config.Questions); err == nil && known > 0 {
 		err = t.count(ctx, t.askKnown(ctx, t.nextQuestion%known))

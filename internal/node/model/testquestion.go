@@ -8,14 +8,12 @@ import (
 	"errors"
 	"image"
 	"image/png"
-	"math/bits"
 	"regexp"
 	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/photo"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // testQuestion is longer than a block of vLLM's prompt cache, so that asking it twice shows whether a cache is in use.
@@ -71,32 +69,26 @@ var (
 // padding is about one token.
 const padding = "word "
 
-// firstLongText is how many bytes the server must read before the node starts, if its context holds them.
-const firstLongText = 8 << 10
-
-// noteRead notes that the server has answered a prompt with so many bytes of text.
-func (t *tester) noteRead(text int) {
-	if text > 0 {
-		t.lengthsRead.Or(1 << (bits.Len(uint(text)) - 1))
-	}
-}
-
-// longestRead returns the length of the longest text that the server has answered, rounded down to a power of two.
-func (t *tester) longestRead() int { return 1 << bits.Len64(t.lengthsRead.Load()) >> 1 }
-
-// askLong has the server read that much text, or as much as it does not refuse, and begin an answer.
-func (t *tester) askLong(ctx context.Context, text int) error {
-	for ; text > len(testQuestion); text /= 2 {
-		_, err := t.complete(ctx, padded(text), testTokens, 1)
-		if err == nil || errors.Is(err, faultNoToken) { // A sound model may have nothing to say to padding.
-			t.noteRead(text)
-			return nil
-		}
-		if !errors.Is(err, problem.Rejected) {
+// fillContext has the server read the longest prompt that it takes, to within a 64th. It refuses longer ones before any work.
+// So a release whose machines cannot serve its context never starts, and a later failure at any length is the seat's own.
+func (t *tester) fillContext(ctx context.Context, tokens int) error {
+	for text := tokens * len(padding); ; text -= text / 64 {
+		if err := t.askLong(ctx, text); !errors.Is(err, errContextExceeded) {
+			t.longestRead = text
 			return err
 		}
 	}
-	return nil
+}
+
+// askLong has the server read that much text, and begin an answer.
+func (t *tester) askLong(ctx context.Context, text int) error {
+	if text <= len(testQuestion) {
+		return nil
+	}
+	if _, err := t.complete(ctx, padded(text), testTokens, 1); !errors.Is(err, faultNoToken) {
+		return err
+	}
+	return nil // A sound model may have nothing to say to padding.
 }
 
 // padded returns the test question, lengthened to about that many bytes.
