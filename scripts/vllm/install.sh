@@ -11,7 +11,7 @@ source_digest=bed160ade6d9683b1001be352e5c8f23a32173185044aca96a8d0f23223f369a
 
 rm -rf "$1/env" "$1/model" "$1/vllm-$version"
 mkdir -p "$1"
-cd "$1"
+cd -P "$1"
 env=$PWD/env
 site=$env/lib/python3.11/site-packages
 micromamba create --quiet --yes --prefix "$env" --channel conda-forge \

@@ -110,8 +110,7 @@ var errUnproven = errors.New("vLLM reports no reused tokens for a repeated promp
 func (e *Engine) startCache(ctx context.Context, config *launch.Model, checked bool) error {
 	var err error
 	switch {
-	case e.dialect.vLLM:
-		e.server.isVLLM = true
+	case e.dialect.vLLM != nil:
 		if slices.Contains(config.Args, "--no-enable-prefix-caching") && !slices.Contains(config.Args, "--enable-prefix-caching") {
 			return nil
 		}

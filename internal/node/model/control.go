@@ -41,24 +41,13 @@ func marksIn(text string) []string {
 }
 
 // learnMarks finds the marks that vLLM's template writes in chats with every role.
-func learnMarks(ctx context.Context, s *server, model chat.Name) (marks []string, _ error) {
+func learnMarks(ctx context.Context, s *server) (marks []string, _ error) {
 	for _, request := range []string{`{"messages":[{"role":"system","content":"%s"},` + hello + `]}`, chatOfAssistant, chatOfTools, chatOfCall} {
-		var read struct {
-			Tokens []uint32 `json:"tokens"`
-			Prompt string   `json:"prompt"`
-		}
-		r := chat.Request{Model: model}
-		err := chat.Decode(fmt.Appendf(nil, request, "a"), &r)
-		if err == nil {
-			err = s.fetch(ctx, "/tokenize", r.Encode(), &read)
-		}
-		if err == nil {
-			err = s.fetch(ctx, "/detokenize", chat.Encode(map[string]any{"model": model, "tokens": read.Tokens}, 0), &read)
-		}
+		prompt, err := render(ctx, s, fmt.Appendf(nil, request, "a"))
 		if err != nil && !declined(err) {
 			return nil, err
 		}
-		marks = append(marks, marksIn(read.Prompt)...)
+		marks = append(marks, marksIn(prompt)...)
 	}
 	return marks, nil
 }
@@ -143,7 +132,11 @@ func tokenize(ctx context.Context, s *server, text string, withControl bool) ([]
 	var read struct {
 		Tokens []uint32 `json:"tokens"`
 	}
-	err := s.fetch(ctx, "/tokenize", chat.Encode(map[string]any{"content": text, "parse_special": withControl}, len(text)), &read)
+	request := map[string]any{"content": text, "parse_special": withControl}
+	if s.isVLLM { // which always looks for control tokens
+		request = map[string]any{"prompt": text, "add_special_tokens": false}
+	}
+	err := s.fetch(ctx, "/tokenize", chat.Encode(request, len(text)), &read)
 	return read.Tokens, err
 }
 

@@ -61,7 +61,7 @@ func TestNoFieldBringsAControlTokenToATemplate(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for server, d := range map[string]dialect{"vLLM": {vLLM: true}, "llama.cpp": {llama: &llamaDialect{calls: jsonForm}}} {
+		for server, d := range map[string]dialect{"vLLM": {vLLM: &vLLMDialect{calls: jsonForm}}, "llama.cpp": {llama: &llamaDialect{calls: jsonForm}}} {
 			eachText(reflect.ValueOf(sound).Elem(), "", func(path string) {
 				if field, _, _ := strings.Cut(path, "."); slices.Contains(notShown, field) {
 					return

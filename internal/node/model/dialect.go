@@ -18,7 +18,7 @@ import (
 // A dialect is what the node knows of how its server reads a chat.
 type dialect struct {
 	llama    *llamaDialect
-	vLLM     bool
+	vLLM     *vLLMDialect
 	escaper  escaper
 	template *template // nil for a model that only embeds, or a development fleet's stand-in
 }
@@ -44,9 +44,9 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	}
 	switch {
 	case d.llama != nil:
-		steps = append(steps, dropEmptyPrefill, joinPrefill, d.llama.earlierCalls, d.llama.sampling, d.llama.constraints, notePrefill)
-	case d.vLLM:
-		steps = append(steps, forVLLM)
+		steps = append(steps, dropEmptyPrefill, joinPrefill, d.llama.earlierCalls, d.llama.sampling, constraints(d.llama.calls), notePrefill)
+	case d.vLLM != nil:
+		steps = append(steps, dropEmptyPrefill, joinPrefill, d.vLLM.prefill, d.vLLM.sampling, constraints(d.vLLM.calls), notePrefill)
 	}
 	for _, step := range append(steps, d.escaper.options, d.escaper.tools, d.escaper.messages) {
 		if err := step(r, t); err != nil {
@@ -182,15 +182,5 @@ func onePenalty(r *chat.Request, _ *terms) error {
 	}
 	penalty := cmp.Or(r.RepeatPenalty, r.RepetitionPenalty)
 	r.RepeatPenalty, r.RepetitionPenalty = penalty, penalty
-	return nil
-}
-
-func forVLLM(r *chat.Request, _ *terms) error {
-	switch {
-	case r.TypicalP != nil && *r.TypicalP != 1:
-		return unsupported("typical_p")
-	case r.Grammar != "":
-		r.StructuredOutputs, r.Grammar = &chat.StructuredOutputs{Grammar: r.Grammar}, ""
-	}
 	return nil
 }

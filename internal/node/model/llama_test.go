@@ -73,7 +73,7 @@ func asVLLM(t *testing.T, known *Engine) *Engine {
 		conn, err := dial(ctx, network, address)
 		return renamedConn{conn}, err
 	})
-	if err != nil || !e.dialect.vLLM {
+	if err != nil || e.dialect.vLLM == nil {
 		t.Fatal("the engine knows the server, or: ", err)
 	}
 	go e.Watch(t.Context())

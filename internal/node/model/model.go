@@ -99,7 +99,7 @@ func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc
 		return nil, fmt.Errorf("the model server lists its models, but %w", err)
 	}
 	want, _ := config.Check() // zero for a development fleet's stand-in
-	if e.dialect, err = learnDialect(ctx, &e.server, first, want, e.tester.serves[textMedium]); err != nil {
+	if e.dialect, err = learnDialect(ctx, &e.server, first, config, e.tester.serves[textMedium]); err != nil {
 		return nil, err
 	}
 	if d := e.dialect.llama; d != nil {

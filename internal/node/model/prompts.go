@@ -94,8 +94,11 @@ func (p renderer) lost(ctx context.Context, s sketch) (map[int]bool, error) {
 	return lost, err
 }
 
-// render returns the prompt that llama.cpp makes of a request.
+// render returns the prompt that the server makes of a request.
 func render(ctx context.Context, s *server, request []byte) (string, error) {
+	if s.isVLLM {
+		return renderByVLLM(ctx, s, request)
+	}
 	var rendered struct {
 		Prompt string `json:"prompt"`
 	}

@@ -85,7 +85,7 @@ func TestAStandInsEstimatedCountsRefuseNoChat(t *testing.T) {
 			}
 			s.sick.Store(true) // so that the test question is counted too
 			var err error
-			if s.dialect, err = learnDialect(t.Context(), &s.server, listedModel{OwnedBy: launch.VLLM}, launch.Checked{}, true); err == nil {
+			if s.dialect, err = learnDialect(t.Context(), &s.server, listedModel{OwnedBy: launch.VLLM}, new(launch.Model), true); err == nil {
 				_, err = put(t, s.Engine, chat.Path, string((&chat.Request{Messages: chatOfWords("sS uQ aA uR aB uT")}).Encode()))
 			}
 			if err != nil {
@@ -106,9 +106,11 @@ func TestTheMarksOfVLLMsTemplateStayText(t *testing.T) {
 				io.WriteString(w, `{"count":2,"max_model_len":8192,"tokens":[4,7],"token_strs":null}`)
 			case r.URL.Path == "/detokenize" && strings.Contains(body, "[4,7]"):
 				io.WriteString(w, `{"prompt":"<odd_turn>a<think>"}`)
+			default:
+				w.WriteHeader(http.StatusBadRequest)
 			}
 		}
-		d, err := learnDialect(t.Context(), &s.server, listedModel{OwnedBy: launch.VLLM}, launch.Checked{}, true)
+		d, err := learnDialect(t.Context(), &s.server, listedModel{OwnedBy: launch.VLLM}, new(launch.Model), true)
 		for text, want := range map[string]bool{"<odd_turn>": true, "<think>": false, "<record>": false} {
 			if escaped := d.escaper.text(text) != text; err != nil || escaped != want {
 				t.Errorf("%s is escaped: %t, %v", text, escaped, err)

@@ -7,6 +7,9 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -33,7 +36,7 @@ var (
 	tooLong = regexp.MustCompile(`exceed_context_size_error|too large to process\. increase the physical batch size|` + // llama.cpp
 		`maximum context length|maximum model length|cannot be greater than max_model_len`) // vLLM
 	// namedField finds the field in OpenAI's form of an error, in pydantic's, or in vLLM's words for an effort that its model lacks.
-	namedField = regexp.MustCompile(`"param": ?"(\w+)"|'loc': \('body', '(\w+)'|support (reasoning_effort)`)
+	namedField = regexp.MustCompile(`"param": ?"(\w+)"|'loc': (?:\('body', '|'body\.)(\w+)|support (reasoning_effort)`)
 )
 
 // causes are the other refusals that an app can mend.
@@ -79,6 +82,23 @@ func refusal(status int, said []byte) error {
 		}
 	}
 	return otherwise
+}
+
+// failureIn judges an error inside a stream. vLLM counts a photo's tokens, and checks a grammar and the sampling, only once that has begun.
+func failureIn(said jsontext.Value) error {
+	var failure struct {
+		Status int `json:"code"`
+	}
+	switch _ = json.Unmarshal(said, &failure, jsontext.AllowInvalidUTF8(true)); { // An error of another form has no status.
+	case failure.Status == http.StatusBadRequest:
+		return refusal(failure.Status, said)
+	case tooLong.Match(said):
+		return errContextExceeded
+	case bytes.Contains(said, []byte("Failed to parse input")):
+		return errUnparsed
+	default:
+		return faultError
+	}
 }
 
 // refusedForField names the field that the server has named, if that is one of the allow-list's.

@@ -77,6 +77,7 @@ func TestARefusalNamesItsCauseAndQuotesNothing(t *testing.T) {
 		`{"message":"The decoder prompt (length 9) is longer than the maximum model length of 8. secret"}`:          "context_length_exceeded",
 		`{"error":{"message":"secret is out of range","param":"top_k"}}`:                                            `"top_k"`,
 		`{"message":"[{'type': 'x', 'loc': ('body', 'seed'), 'input': 'secret: maximum context length'}]"}`:         `"seed"`,
+		`{"error":{"message":"1 validation error: {'loc': 'body.seed', 'input': 'secret'}"}}`:                       `"seed"`,
 		`{"message":"At most 1 image(s) may be provided in one prompt. secret"}`:                                    `"image_url"`,
 		`{"message":"\"auto\" tool choice requires --enable-auto-tool-choice and --tool-call-parser to be set"}`:    `"tools"`,
 		`{"error":{"message":"cannot parse: secret, in this context","param":"secret"}}`:                            "status 400",

@@ -11,7 +11,8 @@ import (
 )
 
 // llama.cpp holds back text that may begin a stop string. It never streams that text if the answer then meets its limit,
-// and it drops or merges the log probabilities of the tokens that it held. So the server gets no "stop", and the node looks for them.
+// and it drops or merges the log probabilities of the tokens that it held. vLLM looks in the reasoning too, and takes only four.
+// So a server gets no "stop", and the node looks for them.
 
 // errStopped ends the reading of an answer that has come to a stop string. The server stops work when the node hangs up.
 var errStopped = errors.New("the answer has come to a stop string")
@@ -19,6 +20,8 @@ var errStopped = errors.New("the answer has come to a stop string")
 // A stopper ends one answer's text before the first of some strings. It gets each event once the reasoning has been moved out of the text.
 type stopper struct {
 	stops []string
+	// minTokens is how many tokens the answer has before a stop counts.
+	minTokens int
 	// held is the end of the text, which may begin a stop, and tokens are those that begin in it.
 	held   string
 	tokens []heldToken
@@ -31,7 +34,7 @@ type heldToken struct {
 
 // rewrite leaves in an event only what is known to come before any stop. It reports whether the answer has come to one.
 func (s *stopper) rewrite(event *chat.Completion) (stopped bool) {
-	if len(s.stops) == 0 || len(event.Choices) == 0 {
+	if len(s.stops) == 0 || len(event.Choices) == 0 || s.minTokens > 0 && event.Usage != nil && event.Usage.CompletionTokens <= s.minTokens {
 		return false
 	}
 	choice, said := &event.Choices[0], output(event)

@@ -240,7 +240,7 @@ func TestAMarkThatLlamaAlwaysReadsAsATokenStaysText(t *testing.T) {
 		}
 	}
 	r := &chat.Request{Messages: chatOfWords("u<|start|>")}
-	if _, err := (dialect{vLLM: true}).translate(r, 1); err != nil || !strings.Contains(r.Messages[0].Content.Text, joiner) {
+	if _, err := (dialect{vLLM: new(vLLMDialect)}).translate(r, 1); err != nil || !strings.Contains(r.Messages[0].Content.Text, joiner) {
 		t.Errorf("vLLM gets %+q: %v", r.Messages[0].Content.Text, err)
 	}
 }

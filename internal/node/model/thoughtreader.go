@@ -20,6 +20,8 @@ type thoughtReader struct {
 	unread  string
 	// padding is the white space that the template writes after the latest mark. As far as the model writes it too, it belongs to the mark.
 	padding string
+	// gap is the padding after reasoning that the server has parted itself.
+	gap string
 }
 
 type thoughtStage int
@@ -42,6 +44,11 @@ func (m *thoughtMarks) reader(prompt string) *thoughtReader {
 	}
 }
 
+// afterServersThought returns a reader that only leaves out the gap between the server's reasoning and its answer.
+func afterServersThought(gap string) *thoughtReader {
+	return &thoughtReader{stage: afterThought, gap: gap}
+}
+
 // rewrite moves the reasoning out of an event's text. A nil reader leaves the event as it is.
 func (t *thoughtReader) rewrite(event *chat.Completion) {
 	if t == nil || len(event.Choices) == 0 {
@@ -49,6 +56,9 @@ func (t *thoughtReader) rewrite(event *chat.Completion) {
 	}
 	said, last := output(event), finishReason(event) != ""
 	t.unread, said.Content = t.unread+said.Text(), nil
+	if t.gap != "" && said.Thought() != "" {
+		t.padding = t.gap
+	}
 	if t.stage == beforeThought {
 		t.readOpening(last)
 	}

@@ -12,7 +12,7 @@ import (
 
 // A grammar binds all that the model writes, so one for the answer alone would keep a model from reasoning, and nobody would know.
 
-// thoughtMarks are what stands around a model's reasoning, as llama.cpp reads it.
+// thoughtMarks are what stands around a model's reasoning, as its chat template writes it.
 type thoughtMarks struct {
 	// before runs from the start of the model's turn to its reasoning, and ends with opener. after runs from there to its answer.
 	before, opener, after string
@@ -76,7 +76,7 @@ func (m *thoughtMarks) promptEnd(ctx context.Context, s *server, r *chat.Request
 			messages[i].Content = &chat.Content{Parts: slices.DeleteFunc(slices.Clone(c.Parts), func(p chat.Part) bool { return p.Text == nil })}
 		}
 	}
-	words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
+	words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs, ReasoningEffort: r.ReasoningEffort}
 	return render(ctx, s, words.Encode())
 }
 

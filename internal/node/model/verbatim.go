@@ -29,12 +29,19 @@ type verbatim struct {
 const noBudget = -1
 
 func newVerbatim(thoughts *thoughtMarks, calls *callForm, controlTokens []string) *verbatim {
-	forms := thoughts.opener + thoughts.after
+	return &verbatim{thoughts: thoughts, marks: controlMarks(thoughts, calls, controlTokens), budget: noBudget}
+}
+
+// controlMarks returns the control tokens in the forms of reasoning and calls, either of which may be nil.
+func controlMarks(thoughts *thoughtMarks, calls *callForm, controlTokens []string) []string {
+	var forms string
+	if thoughts != nil {
+		forms = thoughts.opener + thoughts.after
+	}
 	if calls != nil {
 		forms += calls.sample() + calls.between
 	}
-	marks := slices.DeleteFunc(slices.Clone(controlTokens), func(token string) bool { return !strings.Contains(forms, token) })
-	return &verbatim{thoughts: thoughts, marks: marks, budget: noBudget}
+	return slices.DeleteFunc(slices.Clone(controlTokens), func(token string) bool { return !strings.Contains(forms, token) })
 }
 
 type verbatimKey struct{}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -108,8 +109,13 @@ func (m *Model) replicated() []*Model {
 
 // Option returns the last value that Args give an option under any of its names, or "".
 func (m *Model) Option(names ...string) (value string) {
-	for i, arg := range m.Args[:max(len(m.Args)-1, 0)] {
-		if slices.Contains(names, arg) {
+	for i, arg := range m.Args {
+		// vLLM also takes a value after "=".
+		switch name, joined, isJoined := strings.Cut(arg, "="); {
+		case !slices.Contains(names, name):
+		case isJoined:
+			value = joined
+		case i+1 < len(m.Args):
 			value = m.Args[i+1]
 		}
 	}
