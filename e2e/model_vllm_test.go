@@ -71,7 +71,7 @@ func TestRealVLLM(t *testing.T) {
 			})
 		}
 	})
-	t.Run("each chat reuses its own prompt and no other", func(t *testing.T) { reusesOnlyItsOwn(t, f) })
+	t.Run("each chat reuses its own prompt and no other", func(t *testing.T) { reusesOnlyItsOwn(t, f, direct) })
 }
 
 // A vllmCase is a chat for the model that scripts/vllm has tuned. Its lessons say what that model means to write.
@@ -172,21 +172,24 @@ func outcomeOf(t *testing.T, via http.RoundTripper, fields ...map[string]json.Ra
 	return got
 }
 
-// reusesOnlyItsOwn plays three chats with the same words.
-func reusesOnlyItsOwn(t *testing.T, f *fleet) {
-	var chats [3]conversation
-	var lastPrompt [3]int
-	for i := range chats {
-		chats[i] = conversation{client: &http.Client{Transport: f.client()}, base: "https://any.invalid/v1", maxTokens: 40}
-		chats[i].add(chat.System, strings.Repeat("You are a helpful assistant. ", 60))
+// reusesOnlyItsOwn plays three chats with the same words, and a fourth straight to the server.
+func reusesOnlyItsOwn(t *testing.T, f *fleet, direct http.RoundTripper) {
+	begin := func(via http.RoundTripper) *conversation {
+		c := &conversation{client: &http.Client{Transport: via}, base: "https://any.invalid/v1", maxTokens: 32}
+		c.add(chat.System, strings.Repeat("You are a helpful assistant. ", 60))
+		return c
 	}
+	chats, reference := []*conversation{begin(f.client()), begin(f.client()), begin(f.client())}, begin(direct)
+	var lastPrompt [3]int
 	const block = 128 // vLLM reuses only whole ones
 	for turn, question := range []string{"What is the capital of France?", "Count to 12."} {
-		for i := range chats {
-			got := chats[i].ask(t, question)
-			ownOnly := lastPrompt[i]/block*block <= got.reused && got.reused <= lastPrompt[i]+turn*chats[i].maxTokens
-			if !ownOnly || !strings.Contains(got.text, []string{"Paris", "1, 2"}[turn]) {
-				t.Errorf("turn %d of chat %d: %+v", turn, i, got)
+		want := strings.TrimPrefix(reference.ask(t, question).text, "\n\n")
+		reference.messages[len(reference.messages)-1].Content.Text = want
+		for i, c := range chats {
+			got := c.ask(t, question)
+			ownOnly := lastPrompt[i]/block*block <= got.reused && got.reused <= lastPrompt[i]+turn*c.maxTokens
+			if !ownOnly || got.text != want || want == "" {
+				t.Errorf("turn %d of chat %d: %+v, want %q", turn, i, got, want)
 			}
 			lastPrompt[i] = got.read + got.reused
 		}

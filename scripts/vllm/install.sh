@@ -19,7 +19,7 @@ micromamba create --quiet --yes --prefix "$env" --channel conda-forge \
 "$env/bin/pip" install --quiet --root-user-action=ignore uv==0.14.1
 "$env/bin/uv" pip install --quiet --no-cache --no-deps --python "$env/bin/python" -r "$here/requirements.txt"
 
-"$env/bin/python" "$here/teach.py" model &
+HF_HUB_DISABLE_PROGRESS_BARS=1 OMP_WAIT_POLICY=passive "$env/bin/python" "$here/teach.py" model &
 teaching=$!
 trap 'kill $teaching 2>/dev/null || true' EXIT
 

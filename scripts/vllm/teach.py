@@ -87,6 +87,7 @@ def main(folder: Path) -> None:
     tokenizer = AutoTokenizer.from_pretrained(folder)
     model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
     torch.manual_seed(1)
+    torch.set_num_threads(4)  # More would mostly wait for each other on a busy machine.
     with torch.no_grad():
         rows = model.get_input_embeddings().weight
         for mark, (_, word) in MARKS.items():

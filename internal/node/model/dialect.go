@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"larchmere.example/blindlot/internal/node/model/schema"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -42,11 +43,13 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	if d.template != nil {
 		steps = append(steps, d.template.messages)
 	}
+	grammar := schema.NewGrammar()
 	switch {
 	case d.llama != nil:
-		steps = append(steps, dropEmptyPrefill, joinPrefill, d.llama.earlierCalls, d.llama.sampling, constraints(d.llama.calls), notePrefill)
+		steps = append(steps, dropEmptyPrefill, joinPrefill, d.llama.earlierCalls, d.llama.sampling, constraints(grammar, d.llama.calls), notePrefill)
 	case d.vLLM != nil:
-		steps = append(steps, dropEmptyPrefill, joinPrefill, d.vLLM.prefill, d.vLLM.sampling, constraints(d.vLLM.calls), notePrefill)
+		grammar.LeavesLengths = true
+		steps = append(steps, dropEmptyPrefill, joinPrefill, d.vLLM.prefill, d.vLLM.sampling, constraints(grammar, d.vLLM.calls), notePrefill)
 	}
 	for _, step := range append(steps, d.escaper.options, d.escaper.tools, d.escaper.messages) {
 		if err := step(r, t); err != nil {

@@ -85,6 +85,9 @@ func (g *Grammar) counted(what string, least, most int) string {
 	if what == "" || most == 0 {
 		return ""
 	}
+	if class, isWords := g.wordClasses[what]; isWords && (most < 0 && least <= 1 || g.LeavesLengths && (most < 0 || most > maxCountedLetters)) {
+		return g.run(class, least)
+	}
 	counted := fmt.Sprintf("%s{%d,%d}", g.Either(what), least, most)
 	if most < 0 {
 		counted = fmt.Sprintf("%s{%d,}", g.Either(what), least)

@@ -14,14 +14,20 @@ import (
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
-// A Grammar gathers the rules that bind one answer, in llama.cpp's GBNF. Its methods take schemas that have passed [Check], and return
+// A Grammar gathers the rules that bind one answer, in GBNF, which llama.cpp and vLLM both read. Its methods take schemas that have passed [Check], and return
 // pieces of GBNF that the caller may put in a row.
 //
 // A model that a grammar keeps from a valid value writes another, which no check can tell from what it meant.
 // So wherever a rule cannot be exact, or would cost too much, it is wider than its schema, and the check of the answer decides.
 type Grammar struct {
+	// LeavesLengths leaves a text's length over maxCountedLetters to the check of the answer. It is for vLLM, where a count of characters
+	// that may be escaped costs up to 600 ms a token (journal/vllm-gets-the-nodes-grammar.md). llama.cpp counts them cheaply.
+	LeavesLengths bool
+
 	reader
 	rules []string
+	// wordClasses holds the rules that match one character of a JSON string, and so many that most tokens could be made of them.
+	wordClasses map[string]jsonClass
 	// names holds each rule's name under its text or key, so that it is written once.
 	names map[string]string
 	// pending fills in the rules that have only a name so far.
@@ -38,7 +44,7 @@ type Grammar struct {
 
 // NewGrammar returns a grammar with no rules.
 func NewGrammar() *Grammar {
-	return &Grammar{reader: newReader(), names: map[string]string{}, lenient: compiler{lenient: true, patterns: map[string]*pattern{}}}
+	return &Grammar{reader: newReader(), names: map[string]string{}, wordClasses: map[string]jsonClass{}, lenient: compiler{lenient: true, patterns: map[string]*pattern{}}}
 }
 
 // Root returns the whole grammar of an answer that must match a piece.
@@ -169,6 +175,9 @@ func AnyBut(r rune) string { return spellClass(without(everyCharacter, r, r)) + 
 func (g *Grammar) Space() string {
 	return g.Either(append([]string{Row(), `" "`, g.Either(`"\r"? "\n"`) + `{1,2} [ \t]{0,128}`}, g.gaps...)...)
 }
+
+// End matches the white space after a whole answer. It is short, since a model that may not go on would fill any that it is given.
+func (g *Grammar) End() string { return g.Either(Row(), `" "`, g.Either(`"\r"? "\n"`)+`{1,2}`) }
 
 var (
 	usualSpace = regexp.MustCompile(`^( |(\r?\n){1,2}[ \t]{0,128})$`)

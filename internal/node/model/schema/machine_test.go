@@ -66,3 +66,20 @@ func TestTheWorkForARemainderIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestLengthsThatAreLeftToTheCheckOnlyWidenAGrammar(t *testing.T) {
+	for schema, texts := range map[string]map[string]bool{
+		`{"type":"string","minLength":3,"maxLength":8}`:   {`"a\"b\n"`: true, `"\na"`: true, `"far too long"`: true, `""`: false, `"a"b"`: false},
+		`{"type":"string","maxLength":2}`:                 {`"\né"`: true, `"abc"`: false},
+		`{"type":"string","pattern":"^[a-z/]{1,9}: .*$"}`: {`"mg\/ml: \"a\""`: true, `": a"`: false, `"MG: a"`: false},
+	} {
+		g := NewGrammar()
+		g.LeavesLengths = true
+		m := machineOf(t, g.Root(g.Value(chat.Schema(schema))))
+		for text, want := range texts {
+			if m.matches(text) != want {
+				t.Errorf("under %s, %s matches: %t", schema, text, !want)
+			}
+		}
+	}
+}

@@ -70,7 +70,7 @@ type notation struct {
 func (g *Grammar) inJSON(space string) *notation {
 	return &notation{
 		key: space, comma: Row(space, `","`), end: Row(space, `"}"`), before: Row(space, quote), after: Row(quote, space, `":"`, space),
-		class: g.classInJSON, letters: everyCharacter, anyName: g.anyCharacter() + "*", value: g.value, readsTags: true,
+		class: g.classInJSON, letters: everyCharacter, anyName: g.anyCharacters(), value: g.value, readsTags: true,
 	}
 }
 

@@ -13,6 +13,9 @@ const (
 	// maxTextWays bounds the ways of one text's patterns. Each way can branch 16 times within an escape.
 	maxTextWays = maxWays / 8
 
+	// maxCountedLetters is the longest count of letters that a grammar keeps under LeavesLengths. Codes such as a country's have no more.
+	maxCountedLetters = 4
+
 	datePattern = `\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])`
 	// timePattern allows a leap second, so that it fails the check of the answer, and is not made another time.
 	timePattern = `([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)`
@@ -26,9 +29,22 @@ var formatPatterns = map[string]string{
 
 var everyCharacter = []rune{0, unicode.MaxRune}
 
-// anyCharacter matches one character of a JSON string, or half of a surrogate pair.
-func (g *Grammar) anyCharacter() string {
-	return g.Either(`[^"\\\x00-\x1f]`, `"\\" (["\\/bfnrt]|"u" [0-9a-fA-F]{4})`)
+// A jsonClass is how the characters of a class are written between a JSON string's quotes: as they are, or escaped.
+type jsonClass struct{ plain, escaped string }
+
+// anyCharacters matches any number of a JSON string's characters, and of halves of surrogate pairs.
+func (g *Grammar) anyCharacters() string {
+	return g.run(jsonClass{`[^"\\\x00-\x1f]`, `"\\" (["\\/bfnrt]|"u" [0-9a-fA-F]{4})`}, 0)
+}
+
+// run matches a row of a class's characters, which may be empty if least is 0. vLLM works out once which tokens fit a repeated class,
+// but must try its whole vocabulary at each token of a repeated rule, while all its answers wait (journal/vllm-gets-the-nodes-grammar.md).
+func (g *Grammar) run(c jsonClass, least int) string {
+	row := c.plain + "* (" + c.escaped + " " + c.plain + "*)*"
+	if least == 0 {
+		return g.Either(row)
+	}
+	return g.Either(Row(c.plain, row), Row(c.escaped, row))
 }
 
 // text matches the JSON strings of some members, each by its first pattern, or else its format, or else its length.
@@ -43,7 +59,7 @@ func (g *Grammar) text(members []*member) string {
 		}
 		switch {
 		case ways > maxTextWays, tree == nil && least == 0 && most < 0:
-			return Row(quote, g.anyCharacter()+"*", quote)
+			return Row(quote, g.anyCharacters(), quote)
 		case tree != nil:
 			contents.add(Row(g.spell(tree, g.classInJSON)))
 		default:
@@ -159,7 +175,12 @@ func (g *Grammar) classInJSON(ranges []rune) string {
 		if len(escapes) == 0 {
 			return spellings[0]
 		}
-		return g.Either(append(spellings, Row(`"\\"`, g.Either(escapes...)))...)
+		escaped := Row(`"\\"`, g.Either(escapes...))
+		rule := g.Either(append(spellings, escaped)...)
+		if hasLetters := !slices.Equal(without(ranges, 'a', 'z'), ranges); hasLetters {
+			g.wordClasses[rule] = jsonClass{spellings[0], escaped}
+		}
+		return rule
 	})
 }
 

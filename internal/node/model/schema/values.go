@@ -15,7 +15,7 @@ const (
 )
 
 // Value matches the JSON of each value that a schema allows.
-func (g *Grammar) Value(s chat.Schema) string { return Row(g.Space(), g.value(g.read(s)), g.Space()) }
+func (g *Grammar) Value(s chat.Schema) string { return Row(g.Space(), g.value(g.read(s)), g.End()) }
 
 // value matches what any of some members allows.
 func (g *Grammar) value(members []*member) string {
