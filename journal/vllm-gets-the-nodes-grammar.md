@@ -56,10 +56,6 @@ A text is now `plain* (escape plain*)*`, for both servers. For counted lengths n
 
 So on vLLM a length over four is left to the check. A model that writes too much is rejected, where it used to be cut off in the middle of a word.
 
-## The leak
-
-LEAK
-
 ## Costs
 
 - Each chat waits 0.1 to 0.6 s of CPU for its own grammar, and a tool that is not strict now has one too. That runs beside the other answers, and does not hold them up.

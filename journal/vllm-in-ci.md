@@ -13,6 +13,6 @@
 **Failures.** Tuning with a thread for each of 32 busy cores had taken 60 CPU minutes when it was stopped, against 6 on four threads. The hub's client failed on a very long timeout in its environment, so the script fetches five files by that client's URLs.
 A link in the install's path ended up in vLLM's first line, which the sandbox does not show, so both the script and the test resolve it.
 
-TIMES
+**Times.** On an overloaded EPYC the install took 5 minutes and 14 CPU minutes. The test took 245 s on four cores, of which 110 were the start, with the hashing of the environment's 85,000 files.
 
 **Not covered.** Photos, embeddings, a GPU, and any parser but `qwen3` and `hermes`.
