@@ -155,6 +155,9 @@ So are its paths and the names of its tests: older entries come from before the 
 - [ordinary-requests](ordinary-requests.md): Ordinary requests work
 - [whose-fault](whose-fault.md): Whose fault a failed question is
 - [schemas-on-the-node](schemas-on-the-node.md): Schemas are the node's business
+- [vllm-gets-the-nodes-grammar](vllm-gets-the-nodes-grammar.md): vLLM gets the node's grammar, calls, stops and prefill
+- [vllm-in-ci](vllm-in-ci.md): A real vLLM in CI
+- [what-a-release-serves](what-a-release-serves.md): A node proves at its start what its release serves
 - [known-model-servers](known-model-servers.md): Which model servers a node serves
 - [checked-answers](checked-answers.md): Every finished answer meets its schema
 - [logged-orders](logged-orders.md): Logging every order, and planning both shifts

@@ -28,8 +28,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A slow downlink loses its answer | None. `held.AnAnswerIsKeptWhileItsPhoneIsStillFetchingIt` shows what is mended | [The rest of a fix](full-memories.md) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
-| A server fails long prompts | `model.AServerThatNeverReadALongPromptKeepsItsSeat` | [Three options](bugs/long-prompts-keep-seat.md) |
-| A server fails every chat, and embeds | `model.AServerThatFailsEveryChatPassesForOneThatOnlyEmbeds` | The node ends once a chat is answered, and no more was tried |
 | A sideways JPEG | `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` | [Attempt](bugs/sideways-progressive-is-rejected.md) |
 | An orientation outside EXIF | `photo.AnOrientationOutsideEXIFIsDropped` | [Not tried](bugs/orientation-outside-exif.md) |
 | An MP3 inside a WAV | `model.AnMP3InsideAWAVIsCalledTooShort` | [Not tried](bugs/mp3-inside-wav.md) |
@@ -49,7 +47,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |
 | An upload to a dead seat | Script `upload-shows-a-dead-seat`. The bias is near its limit for chance, so a run can miss it | [The rest of a fix](gateway-loops.md#leaks) |
-| vLLM's last grammar | `model.VLLMKnowsAnotherChatsTools` | [The rest of a fix](bugs/vllm-keeps-the-last-schema.md) |
 | The relays' old backup | `provision.TheRelaysOldBackupLetsARemovedRelayReachTheOthers` | [The rest of a fix](bugs/old-backup-passes-in-silence.md) |
 | An empty key set | `account.AnEmptySetWithdrawsNoKey` | [Choice](bugs/stale-key-set-outlives-a-failed-write.md) |
 | Keys on a failing disk | `account.ADiskThatNeitherWritesNorDeletesBringsBackAWithdrawnKey`, `keys.AnEndedKeyStaysOnAHungDisk` | The rest of [two](bugs/stale-key-set-outlives-a-failed-write.md) [fixes](bugs/hung-disk-keeps-gateway-from-keys.md) |

@@ -1,6 +1,6 @@
 # vLLM's last compiled schema confirmed a guess
 
-**Found by** [timing xgrammar](../known-model-servers.md), by a model. **It is fixed for an answer's constraint, and stays for tools.**
+**Found by** [timing xgrammar](../known-model-servers.md), by a model. This entry fixed it for most constraints of an answer. [The node's own grammar](../vllm-gets-the-nodes-grammar.md) has since fixed the rest, and replaced its tests.
 
 **How it showed.** With its cache set to 0, xgrammar still returns at once for the grammar that it compiled last. A schema can hold a user's medicines.
 
