@@ -39,7 +39,7 @@ func TestTheFirstReleaseWaitsForALateLedgerReplica(t *testing.T) {
 		t.Fatalf("release publish exited %d: %s", code, must(os.ReadFile(output)))
 	}
 	for _, replica := range f.overview().Ledger {
-		if s := replica.Status; s == nil || !s.Voting || s.VoidBelow != 0 {
+		if s := replica.Status; s == nil || !s.Voting || s.Life == 0 {
 			t.Errorf("a replica says %+v", s)
 		}
 	}

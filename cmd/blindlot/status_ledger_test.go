@@ -28,7 +28,7 @@ func TestAReplicaIsNotSafeToStopIfASpenderNeedsIt(t *testing.T) {
 		names := []string{"a", "b", "c"}
 		var all []serverStatus[ledger.Status]
 		for i, hears := range c.hears {
-			status := &ledger.Status{Voting: true, Peers: slices.Delete(slices.Clone(names), i, i+1), Spenders: strings.Fields(hears)}
+			status := &ledger.Status{Voting: true, Index: i, Runs: []core.RunID{1, 2, 3}, Peers: slices.Delete(slices.Clone(names), i, i+1), Spenders: strings.Fields(hears)}
 			switch hears {
 			case silent:
 				status = nil
@@ -55,7 +55,6 @@ func TestAReplicaOfFiveIsSafeToStopOnlyBesideThreeThatPair(t *testing.T) {
 		"abcde": {met, missedA, met, met, met},
 		"abc":   {met, missedA, nil, met, met},
 		"":      {met, missedA, nil, nil, met},
-		"c":     {untold, untold, nil, untold, untold},
 		"ac":    {untold, met, nil, met, met},
 	} {
 		names := strings.Fields("a b c d e")

@@ -131,8 +131,10 @@ var faultScenes = []scene{
 		}, {
 			name: "the ledger keeps spends only in memory", shows: shows(breaks(check.AcceptedTwice, "")),
 			file: "internal/operator/ledger/core/vote.go", sound: "if s.Epoch.Kind == Tokens &&",
-			// With its mark still rising, the spenders would give the replica away, and the shard would void.
 			broken: "if s.Epoch.Kind == Tokens && r.set(s.Epoch).Add(s.Digest) { return Yes }; if s.Epoch.Kind == Tokens &&",
+		}, {
+			name: "a shard that has lost its memory keeps its token epochs",
+			file: "internal/operator/controller/founding/founding.go", sound: "origin != lives.Sealed", broken: "origin == lives.New",
 		}}},
 	},
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,8 +24,8 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
 var epoch = manifest.LedgerEpoch{Kind: manifest.Tokens, Number: 1, Shards: []uint16{0}}
@@ -34,6 +35,8 @@ type job struct {
 	options
 	Spender bool
 	Config  ledger.Config
+	// Log is the address of the stand-in for the log.
+	Log string
 }
 
 // child runs until its standard input closes, so that none outlives the command.
@@ -59,7 +62,7 @@ func child(ctx context.Context, text string) error {
 	if j.Design == "raft" {
 		return runRaft(ctx, j.Config, env)
 	}
-	return ledger.ServeAlone(ctx, j.Config, env, ledgertest.NewLog(&manifest.Manifest{Ledger: []manifest.LedgerEpoch{epoch}}))
+	return ledger.ServeAlone(ctx, j.Config, env, &remoteLog{url: j.Log, shard: j.Config.Shard, record: lives.Record{Required: true}, changed: make(chan struct{})})
 }
 
 type process struct {
@@ -128,6 +131,7 @@ func (p *process) metric(name string) float64 {
 
 type cluster struct {
 	dir      string
+	log      *httptest.Server
 	replicas []*process
 	spenders []*process
 }
@@ -138,7 +142,7 @@ func newCluster(o options) (c *cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c = &cluster{}
+	c = &cluster{log: serveLog()}
 	if c.dir, err = os.MkdirTemp(o.Dir, "ledger-bench-"); err != nil {
 		return nil, err
 	}
@@ -170,7 +174,7 @@ func newCluster(o options) (c *cluster, err error) {
 			Name: name, Listen: listen, Admin: address(), DataDir: config.Path(filepath.Join(c.dir, name)),
 			TLS: mtls.Files{Cert: write(name+".pem", cert), Key: write(name+".key", key), Authorities: trusted},
 		}
-		return &process{job: job{o, role == mtls.Gateway, cfg}}
+		return &process{job: job{o, role == mtls.Gateway, cfg, c.log.URL}}
 	}
 	for i, e := range shared.Shard.Replicas {
 		c.replicas[i] = provision(mtls.Ledger, e.Name, e.Addr)
@@ -206,5 +210,6 @@ func (c *cluster) close() {
 	for _, p := range append(c.spenders, c.replicas...) {
 		p.kill()
 	}
+	c.log.Close()
 	os.RemoveAll(c.dir)
 }

@@ -43,6 +43,7 @@ func spender(ctx context.Context, j job, env serve.Env) error {
 			return err
 		}
 		defer c.Close()
+		epoch := epochOf(j.Config.Shard)
 		start = func(b *link.Batch, token [32]byte, done func(*link.Batch, error)) { c.Start(b, epoch, token, done) }
 	}
 	sleep, err := newAlarm()

@@ -81,12 +81,13 @@ func fill(p *process, index, tokens int) error {
 	if err != nil {
 		return err
 	}
-	digests, batch := mathrand.NewPCG(1, 2), make([]uint64, 32)
+	digests, batch := mathrand.NewPCG(1, 2), make([]uint64, 4000)
 	for n := 0; n < tokens && err == nil; n += len(batch) {
 		for i := range batch {
 			batch[i] = digests.Uint64()
 		}
-		err = errors.Join(j.Tidy(), j.Append(core.Commit{Batches: []core.Batch{{Epoch: core.Epoch{Number: epoch.Number}, Digests: batch}}}))
+		_, err = j.Append(core.Commit{Batches: []core.Batch{{Epoch: core.Epoch{Number: epoch.Number}, Digests: batch}}})
+		err = errors.Join(err, j.Tidy())
 	}
 	return errors.Join(err, j.Close())
 }
@@ -129,7 +130,7 @@ func recovery(ctx context.Context, o options) error {
 		}
 		return err
 	}
-	if err := timed("all three start, and copy each other in full", func() error { return c.startReplicas(ctx) }); err != nil {
+	if err := timed("all three start, and found a life", func() error { return c.startReplicas(ctx) }); err != nil {
 		return err
 	}
 	restart := func() error {

@@ -24,7 +24,7 @@ func Open(cfg serve.Config, logs mirror.Config, ledgers ledger.ClientConfig, env
 		return b, err
 	}
 	env.Needs("log", b.Log.Confirmed)
-	if b.Ledger, err = ledger.OpenClient(ledgers, cfg.DataDir, b.ID, env); err != nil {
+	if b.Ledger, err = ledger.NewClient(ledgers, b.ID, env); err != nil {
 		return b, err
 	}
 	b.Ledger.FollowLog(ledger.Mirrored(b.Log), env)

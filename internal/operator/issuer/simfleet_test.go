@@ -54,8 +54,9 @@ func newSimFleet(t *testing.T, seed uint64, replicas int) *simFleet {
 	for i := range f.seen.Ledger {
 		f.seen.Ledger[i].Shards, f.seen.Ledger[i].Members = []uint16{0}, manifest.ShardMembers{0: f.ledgers.Shards[0].Members()}
 	}
+	log := ledgertest.NewLog(f.seen)
 	for _, s := range f.replicas {
-		f.makeReplica(s)
+		f.makeReplica(s, log)
 	}
 	for _, s := range f.issuers {
 		f.makeIssuer(s)
@@ -89,14 +90,13 @@ func endpoints(servers []*simServer) (list []serve.Endpoint) {
 	return list
 }
 
-func (f *simFleet) makeReplica(s *simServer) {
+func (f *simFleet) makeReplica(s *simServer, log ledger.Log) {
 	cfg := ledger.Config{
 		Config: serve.Config{Name: s.Name, Listen: s.Addr, DataDir: config.Path(f.t.TempDir()), TLS: f.party.Files(mtls.Ledger, s.Name)},
 		Shard:  f.ledgers.Shards[0], DigestKeys: f.ledgers.DigestKeys,
 	}
-	must(0, ledger.Create(cfg))
 	s.run = func(ctx context.Context, env serve.Env) error {
-		return ledger.Serve(ctx, cfg, env, ledgertest.NewLog(f.seen))
+		return ledger.Serve(ctx, cfg, env, log)
 	}
 }
 

@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"context"
-	"fmt"
-	"log/slog"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -20,42 +18,32 @@ const (
 	choreRest = time.Millisecond
 )
 
-// tidy removes old segments and prepares new ones.
-func (s *store) tidy(ctx context.Context) error {
-	for sleep.For(ctx, tidyInterval) == nil {
-		if err := s.journal.Tidy(); err != nil {
-			return fmt.Errorf("tidying the ledger journal: %w", err)
+// tidy removes old segments and prepares new ones. While it cannot, the segment in use grows, until commits fail too.
+func (s *store) tidy(ctx context.Context) {
+	for failing := false; sleep.For(ctx, tidyInterval) == nil; {
+		err := s.journal.Tidy()
+		if err != nil && !failing {
+			s.log.Error("cannot prepare or remove a segment of the journal", "error", err)
 		}
+		failing = err != nil
 	}
-	return nil
 }
 
-// scrub reads the journal over and over, and mends it whenever part of it is found bad, here or by a peer's copy.
-func (s *store) scrub(ctx context.Context, log *slog.Logger) error {
-	due := time.Now().Add(time.Second)
-	for sleep.For(ctx, tidyInterval) == nil {
-		var size int
-		var cause error
-		if time.Now().After(due) {
-			cause = economy.Blocking(func() (err error) {
-				size, err = s.journal.Scrub()
-				return err
-			})
-			due = time.Now().Add(time.Second + time.Duration(size)*time.Second/scrubRate)
-		}
-		if !s.journal.Mending() {
-			continue
-		}
-		log.Warn("part of the journal has gone bad; writing it again from memory", "cause", cause)
-		for s.journal.Mending() && sleep.For(ctx, choreRest) == nil {
-			s.with(func(r *core.Replica) { s.journal.Mend(r, s.synced) })
+// scrub reads the journal over and over, so that damage is mended from memory, and not found at the next start.
+func (s *store) scrub(ctx context.Context) {
+	for size := 0; sleep.For(ctx, time.Second+time.Duration(size)*time.Second/scrubRate) == nil; {
+		err := economy.Blocking(func() (err error) {
+			size, err = s.journal.Scrub()
+			return err
+		})
+		if err != nil {
+			s.lose(err)
 		}
 	}
-	return nil
 }
 
 // freeClosed returns the memory of closed epochs, a table at a time.
-func (s *store) freeClosed(ctx context.Context) error {
+func (s *store) freeClosed(ctx context.Context) {
 	for sleep.For(ctx, time.Second) == nil {
 		var closed []*digestset.Set
 		s.with(func(r *core.Replica) { closed = r.TakeClosed() })
@@ -63,5 +51,4 @@ func (s *store) freeClosed(ctx context.Context) error {
 			set.Free(func() { _ = sleep.For(ctx, choreRest) })
 		}
 	}
-	return nil
 }

@@ -10,13 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -59,7 +59,7 @@ type Client struct {
 	// These are replaced, never changed.
 	known    atomic.Pointer[knowledge]
 	narrowed atomic.Pointer[narrowed]
-	listing  atomic.Pointer[listing]
+	lives    atomic.Pointer[loggedLives]
 	// manifests is nil until FollowLog.
 	manifests atomic.Pointer[Manifests]
 
@@ -76,11 +76,6 @@ type knowledge struct {
 
 // NewClient returns a client, which keeps in touch with every replica until Close. It stores nothing.
 func NewClient(cfg ClientConfig, id *mtls.Identity, env serve.Env) (*Client, error) {
-	return OpenClient(cfg, "", id, env)
-}
-
-// OpenClient returns a client that also keeps the replicas' marks in a data folder.
-func OpenClient(cfg ClientConfig, dataDir config.Path, id *mtls.Identity, env serve.Env) (*Client, error) {
 	keys, err := openKeyring(cfg.DigestKeys)
 	if err != nil {
 		return nil, err
@@ -88,20 +83,13 @@ func OpenClient(cfg ClientConfig, dataDir config.Path, id *mtls.Identity, env se
 	c := &Client{id: id, log: env.Log, keys: keys, home: pool.Tag(cfg.Home)}
 	c.life, c.end = context.WithCancel(env.Background())
 	c.known.Store(new(knowledge))
-	var seen marksByShard
-	if dataDir != "" {
-		seen = c.readMarks(string(dataDir))
-	}
-	if err := c.apply(cfg, seen); err != nil {
+	if err := c.apply(cfg); err != nil {
 		return nil, err
-	}
-	if dataDir != "" {
-		c.wg.Go(func() { c.keepMarks(string(dataDir)) })
 	}
 	return c, nil
 }
 
-// FollowLog has the client read its digest keys again as their files change, and refuse the machines that the log lists as replaced, until Close.
+// FollowLog has the client read its digest keys again as their files change, and refuse the ballots of a life 0 that the log has ended, until Close.
 // The server is not ready while it lacks the key or a shard of an open epoch.
 func (c *Client) FollowLog(manifests Manifests, env serve.Env) {
 	c.manifests.Store(new(manifests))
@@ -120,15 +108,39 @@ func (c *Client) FollowLog(manifests Manifests, env serve.Env) {
 	})
 }
 
+// loggedLives is the record of lives in one manifest.
+type loggedLives struct {
+	of *manifest.Manifest
+	lives.Record
+}
+
+// lifeZeroOver goes by the server's newest manifest, which is as new as the one behind any spend under way.
+func (c *Client) lifeZeroOver(shard uint16) bool {
+	manifests := c.manifests.Load()
+	if manifests == nil {
+		return false
+	}
+	m, _ := (*manifests).Latest()
+	if m == nil {
+		return false
+	}
+	last := c.lives.Load()
+	if last == nil || last.of != m {
+		last = &loggedLives{m, lives.In(m)}
+		c.lives.Store(last)
+	}
+	return !last.Of(m, shard).TrustsDisks()
+}
+
 // Follow takes in a changed config: shards and digest keys that were added or removed.
 // After a bad one the client carries on as it was.
 func (c *Client) Follow(cfg ClientConfig) {
-	if err := c.apply(cfg, nil); err != nil {
+	if err := c.apply(cfg); err != nil {
 		c.log.Error("the ledger's section of the changed config cannot be used", "error", err)
 	}
 }
 
-func (c *Client) apply(cfg ClientConfig, seen marksByShard) error {
+func (c *Client) apply(cfg ClientConfig) error {
 	if err := cfg.Validate(); err != nil {
 		return err
 	}
@@ -145,7 +157,7 @@ func (c *Client) apply(cfg ClientConfig, seen marksByShard) error {
 	for _, listed := range cfg.Shards {
 		next.shards[listed.ID] = old.shards[listed.ID]
 		if had := old.shards[listed.ID]; had == nil || !amend.SameMembers(had.members, listed.Members()) {
-			s, err := c.connect(listed, seen[listed.ID])
+			s, err := c.connect(listed)
 			if err != nil {
 				next.stopAllBut(old)
 				return err
@@ -166,7 +178,7 @@ func (k *knowledge) stopAllBut(kept *knowledge) {
 	}
 }
 
-func (c *Client) connect(listed Shard, seen [core.MaxReplicas]core.Sighting) (*shard, error) {
+func (c *Client) connect(listed Shard) (*shard, error) {
 	ctx, stop := context.WithCancel(c.life)
 	h, err := newHedge(ctx)
 	if err != nil {
@@ -179,11 +191,10 @@ func (c *Client) connect(listed Shard, seen [core.MaxReplicas]core.Sighting) (*s
 	}
 	for i, endpoint := range listed.Replicas {
 		s.remotes[i] = &remote{
-			shard: listed.ID, shape: listed.shape(), index: i, endpoint: endpoint, log: c.log, changed: s.recount, marks: s.marks, quorum: &s.quorum,
-			listed: c.listed, tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
+			shard: listed.ID, shape: listed.shape(), index: i, endpoint: endpoint, log: c.log, changed: s.recount, quorum: &s.quorum,
+			lifeZeroOver: c.lifeZeroOver, tls: c.id.ClientConfig(mtls.Peer{Role: mtls.Ledger, Name: endpoint.Name}),
 		}
-		s.remotes[i].tls.NextProtos = []string{linkName, lastLinkName}
-		s.remotes[i].seen = seen[i]
+		s.remotes[i].tls.NextProtos = []string{linkName}
 	}
 	for _, r := range s.remotes {
 		c.wg.Go(func() { r.run(ctx) })
@@ -248,7 +259,7 @@ func (c *Client) Stopped(m *manifest.Manifest) (stopped []uint16) {
 
 // Spend spends the token whose signed content has the given hash. It returns nil
 // at most once for a hash in an epoch, across all clients. Otherwise the error is
-// problem.TokenSpent, problem.TokenExpired for an epoch that is closed or void,
+// problem.TokenSpent, problem.TokenExpired for an epoch that is closed, also by a break of its shard,
 // problem.LedgerUnavailable, or that of ctx. The token may then be lost, unless
 // the error is ErrNotTried.
 //
@@ -259,8 +270,6 @@ func (c *Client) Spend(ctx context.Context, epoch manifest.LedgerEpoch, signed [
 
 // Claim is Spend for quota that its owner may ask for again, as it does after a lost reply. If Claim returns nil, then no
 // spend of that value, and no claim that names none of these owners, has succeeded or will. Tokens have no owners.
-//
-// A replica of the last release says yes only once, so a claim that needs its vote may be lost as a spend is.
 func (c *Client) Claim(ctx context.Context, epoch manifest.LedgerEpoch, value [32]byte, owners []Owner) error {
 	result := make(chan error, 1)
 	c.start(nil, epoch, value, owners, func(_ *link.Batch, err error) { result <- err })

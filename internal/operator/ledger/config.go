@@ -1,16 +1,13 @@
 // Package ledger says yes to a token at most once.
 //
 // A shard is three or five replicas with no leader. A Client asks a majority of them, and the others if that is slow or decides nothing.
-// Each says yes to a digest once and only after it is on disk, and a majority's yeses accept
-// the spend. A replica sees keyed digests and which gateway or issuer sent them:
-// never a token, an account or a question.
+// Each says yes to a digest once, and a majority's yeses accept the spend. A replica sees keyed digests and which
+// gateway or issuer sent them: never a token, an account or a question.
 //
-// No token is accepted twice, whatever crashes, pauses or is cut off, so long as
-// a peer or a spender remembers how far each old disk had come. A shard that finds most
-// of its disks damaged voids its token epochs.
-// docs/protocol/ledger.md is the specification. The rules
-// are in package core and the disk in package journal; this package is the network
-// and the clock around them.
+// No token is accepted twice, whatever crashes, pauses or is cut off, and whatever disks come back. A replica earns its
+// vote from peers that still vote, or from the log, and never from its disk. If a majority loses its memory together,
+// the shard's open tokens are lost. docs/protocol/ledger.md is the specification. The rules are in package core and
+// the disk in package journal. This package is the network and the clock around them.
 package ledger
 
 import (
@@ -33,8 +30,7 @@ type Config struct {
 	Shard Shard `json:"shard"`
 	// Generation is raised for each machine that replaces this replica.
 	Generation uint16 `json:"generation"`
-	// SpenderZones has the zone of each gateway and issuer, by name. The replica trusts its disk once those of two zones
-	// have shown their marks, or once any Vouchers of them have: 1, unless it is set.
+	// SpenderZones and Vouchers are ignored. Release 3c689641 provisioned them.
 	SpenderZones map[string]string `json:"spender_zones,omitempty"`
 	Vouchers     uint16            `json:"vouchers,omitempty"`
 	DigestKeys   []DigestKey       `json:"digest_keys"`

@@ -9,8 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
-// AllVote returns why one of the replicas does not vote. A fleet's first release or approval must wait for that:
-// a shard that first votes after either cannot tell that it is new, and voids the epoch in use.
+// AllVote returns why one of the replicas does not vote. A fleet's first release or approval waits for that, so that the first questions find the ledger ready.
 func AllVote(ctx context.Context, id *mtls.Identity, replicas []serve.Endpoint) error {
 	client := id.HTTPClient(mtls.Ledger)
 	defer client.CloseIdleConnections()

@@ -127,7 +127,7 @@ func withUnlisted(files []DigestKey, open []manifest.LedgerEpoch) []DigestKey {
 	return files
 }
 
-// covers returns why the ring cannot serve some open epoch. The next epoch is open a day ahead, so that shows in good time.
+// covers returns why the ring cannot serve some open epoch. The next day's quota epoch is open a day ahead, so that shows in good time.
 func (k *keyring) covers(open []manifest.LedgerEpoch) error {
 	keys := k.keys()
 	for _, e := range open {

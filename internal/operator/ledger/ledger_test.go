@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"log/slog"
@@ -20,7 +19,6 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
-	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -207,10 +205,10 @@ func TestABadDiskForgetsNothing(t *testing.T) {
 		"old":   (*rig).snapshot,
 		"corrupt": func(r *rig, a *ledgertest.Replica) func() {
 			return func() {
-				files, _ := filepath.Glob(filepath.Join(string(a.Config.DataDir), "*2.segment"))
+				files, _ := filepath.Glob(filepath.Join(string(a.Config.DataDir), "*1.segment"))
 				data, err := os.ReadFile(files[0])
 				r.must(err)
-				data[600] ^= 4
+				data[60] ^= 4
 				r.must(os.WriteFile(files[0], data, 0o600))
 			}
 		},
@@ -226,43 +224,32 @@ func TestABadDiskForgetsNothing(t *testing.T) {
 			tokens := r.spend(first, 30)
 			a.Stop()
 			harm()
-			r.restart(a, b, c)
+			r.restart(a, c)
 			b.Stop()
 			r.remembers(tokens)
 		})
 	}
 }
 
-func TestAStartingReplicaWaitsForBothPeers(t *testing.T) {
+func TestAStartingReplicaWaitsForBothPeersOrForTheLog(t *testing.T) {
 	r := start(t, 1)
-	a, c := r.replicas[0], r.replicas[2]
+	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
+	tokens := r.spend(first, 10)
 	c.Stop()
 	a.Stop()
+	a.Manifests = ledgertest.NewLog(nil)
 	a.Start()
-	r.eventually("named the missing peer", func() bool { return strings.Contains(a.Readiness().Error(), c.Config.Name) })
+	r.awaitUnready(a, c.Config.Name)
 	r.eventually("became unreachable", func() bool { return !r.gateway.Reachable() })
 	token := newToken()
 	if err := r.gateway.Spend(t.Context(), first, token); !errors.Is(err, ledger.ErrNotTried) || !errors.Is(err, problem.LedgerUnavailable) {
 		t.Fatalf("got %v", err)
 	}
-	r.restart(c)
-	r.spend(first, 1)
+	a.Manifests = r.log
+	r.restart(a)
+	b.Await()
+	r.remembers(tokens)
 	r.must(r.gateway.Spend(t.Context(), first, token))
-}
-
-func TestTwoDamagedDisksVoidTheEpoch(t *testing.T) {
-	r := start(t, 1)
-	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
-	restore := r.snapshot(b)
-	r.restart(c) // now c has seen b further on than the snapshot
-	c.Stop()
-	tokens := r.spend(first, 5)
-	r.wipe(a)
-	restore()
-	r.restart(a, b, c)
-	r.refuses(r.gateway, first, problem.TokenExpired, append(tokens, newToken())...)
-	r.spend(second, 1)
-	r.must(r.connect(mtls.Issuer, r.Client).Spend(t.Context(), today, newToken()))
 }
 
 func TestAReplacedMachineStops(t *testing.T) {
@@ -330,30 +317,6 @@ func TestOneProcessOwnsAFolder(t *testing.T) {
 	}
 }
 
-func TestADiskThatTakesNoWritesStopsTheReplica(t *testing.T) {
-	r := start(t, 1)
-	a := r.replicas[0]
-	spare := filepath.Join(string(a.Config.DataDir), "000000000004.segment")
-	r.must(os.Mkdir(spare, 0o700))
-	r.replicas[1].Stop() // so that the token reaches a
-	r.spend(first, 1)
-	r.eventually("made its spare", func() bool {
-		_, err := os.Stat(strings.Replace(spare, "4.segment", "3.segment", 1))
-		return err == nil
-	})
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() { // dropping the token's epoch takes a new segment
-		for n := uint32(3); ctx.Err() == nil; n++ {
-			r.log.Publish(listing(epoch(n, 0)))
-			time.Sleep(20 * time.Millisecond)
-		}
-	}()
-	if err := a.Wait(); err == nil || !strings.Contains(err.Error(), "4.segment") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestAChangedDigestKeyAcceptsNothingTwice(t *testing.T) {
 	r := start(t, 1)
 	a, b := r.replicas[0], r.replicas[1]
@@ -379,13 +342,16 @@ func TestAChangedDigestKeyAcceptsNothingTwice(t *testing.T) {
 		replica.Start()
 	}
 	for _, replica := range []*ledgertest.Replica{a, b} {
-		r.eventually("named the key", func() bool { return strings.Contains(replica.Readiness().Error(), "different digest key") })
+		r.awaitUnready(replica, "different digest key")
 	}
-	r.refuses(changed, first, problem.LedgerUnavailable, tokens...)
+	r.refuses(changed, first, problem.LedgerUnavailable, tokens[:3]...)
+	a.Await()
+	b.Await()
+	r.refuses(changed, first, problem.TokenExpired, tokens...)
 
 	r.must(os.WriteFile(file, right, 0o600))
 	r.restart(a, b)
-	r.spend(second, 1)
+	r.spend(r.rotate(), 1)
 }
 
 func TestADamagedRecordOfKeysIsNotTakenForAChangedKey(t *testing.T) {
@@ -406,9 +372,6 @@ func TestADamagedRecordOfKeysIsNotTakenForAChangedKey(t *testing.T) {
 
 func TestCreatingALiveShardAgainAcceptsNothingTwice(t *testing.T) {
 	r := start(t, 1)
-	released := listing(first, second)
-	released.Releases = []attest.Measurement{{1}}
-	r.log.Publish(released)
 	tokens := r.spend(first, 100)
 	for _, replica := range r.replicas {
 		r.wipe(replica)
@@ -416,7 +379,7 @@ func TestCreatingALiveShardAgainAcceptsNothingTwice(t *testing.T) {
 	}
 	r.restart(r.replicas...)
 	r.refuses(r.gateway, first, problem.TokenExpired, tokens...)
-	r.spend(second, 1)
+	r.spend(r.rotate(), 1)
 }
 
 func TestAFlippedBitAndThenANewDiskLoseNoToken(t *testing.T) {
@@ -424,10 +387,14 @@ func TestAFlippedBitAndThenANewDiskLoseNoToken(t *testing.T) {
 	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
 	c.Stop()
 	tokens := r.spend(first, 30)
-	f, err := os.OpenFile(filepath.Join(string(a.Config.DataDir), "000000000002.segment"), os.O_WRONLY, 0)
+	f, err := os.OpenFile(filepath.Join(string(a.Config.DataDir), "000000000001.segment"), os.O_WRONLY, 0)
 	r.must(err)
-	_, err = f.WriteAt([]byte("rot"), 600)
+	_, err = f.WriteAt([]byte("rot"), 60)
 	r.must(errors.Join(err, f.Close()))
+	r.eventually("wrote its journal again", func() bool {
+		_, err := os.Stat(f.Name())
+		return err != nil && r.status(a).Disk == "sound"
+	})
 	r.wipe(b)
 	r.restart(b, c)
 	r.restart(a)

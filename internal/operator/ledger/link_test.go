@@ -122,7 +122,7 @@ func TestVotesMeetTheirSpends(t *testing.T) {
 	wg.Wait()
 }
 
-const ledgerLink = "blindlot-link/1+ledger/3"
+const ledgerLink = "blindlot-link/1+ledger/4"
 
 // expectNoAnswer sends the first replica messages on a link, and returns once the link has ended.
 func (r *rig) expectNoAnswer(messages ...[]byte) {
@@ -142,9 +142,16 @@ func (r *rig) expectNoAnswer(messages ...[]byte) {
 
 func TestABadMessageEndsOnlyItsLink(t *testing.T) {
 	r := start(t, 1)
-	greeting := new(core.Showing).Append(nil)
+	greeting := core.Greeting(core.Three)
 	for _, message := range [][]byte{{1, 0, 0, 9}, core.AppendSpends(nil, 4, nil)} { // garbage, and another shard's
 		r.expectNoAnswer(greeting, message)
+	}
+	// The releases before 3c689641 have another name for the link, and a shorter greeting or none.
+	r.expectNoAnswer(core.AppendSpends(nil, 0, nil), core.AppendSpends(nil, 0, nil))
+	older := r.party.Identity(mtls.Gateway, "older").ClientConfig(mtls.Peer{Role: mtls.Ledger})
+	older.NextProtos = []string{link.Protocol + "+ledger/3"}
+	if _, err := link.Dial(r.Context(), r.replicas[0].Config.Listen, older, link.Options{}); err == nil {
+		t.Error("the replica took a link of another name")
 	}
 	r.replicas[1].Stop()
 	r.spend(first, 1)

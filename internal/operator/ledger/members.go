@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -65,6 +66,7 @@ func (c *Client) ServeShards(mux *http.ServeMux) {
 func serveShards(mux *http.ServeMux, known func() manifest.ShardMembers) {
 	mux.Handle("GET "+ShardsPath, mtls.Allow(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set(founding.Header, "1")   // tells the controller that this server needs no life 0
 		_ = json.NewEncoder(w).Encode(known()) // the controller asks again
 	}), mtls.Log))
 }

@@ -25,11 +25,12 @@ const (
 	copyPause = 20 * time.Millisecond
 	// retryInterval paces a starting replica whose peer is not there yet.
 	retryInterval = 25 * time.Millisecond
-	peerTimeout   = 10 * time.Second
+	// peerTimeout is for a request that may wait for the peer's disk. Any other gets greetTimeout, so that a cut connection holds up no start for long.
+	peerTimeout, greetTimeout = 10 * time.Second, 2 * time.Second
 )
 
-// These have the asker's core.Machine.Replacement and core.RunNumber in a request's query. A peer of the last release neither sends nor reads any.
-const replacementKey, numberKey = "replacement", "number"
+// These are in a request's query. A peer of release 3c689641 sends no life, and an earlier one none of them.
+const replacementKey, numberKey, lifeKey = "replacement", "number", "life"
 
 func (s *server) servePeer(call *http.Request, body []byte, header http.Header) ([]byte, error) {
 	caller, query := mtls.Caller(call), call.URL.Query()
@@ -44,23 +45,24 @@ func (s *server) servePeer(call *http.Request, body []byte, header http.Header) 
 	if err := s.checkShape(req.Shape); err != nil {
 		return nil, err
 	}
-	id, err := strconv.ParseUint(cmp.Or(query.Get(replacementKey), "0"), 10, 32)
-	number, badNumber := strconv.ParseUint(cmp.Or(query.Get(numberKey), "0"), 10, 32)
-	if err != nil || badNumber != nil {
-		return nil, problem.New(problem.Malformed, "malformed ID of a replacement, or number of a run")
+	if !query.Has(replacementKey) {
+		return nil, problem.New(problem.Forbidden, "%s is too old for %s: upgrade it to release 3c689641 first", caller.Name, s.cfg.Name)
 	}
-	req.Machine.Replacement, req.Number = uint32(id), core.RunNumber(number)
+	for key, field := range map[string]*uint32{replacementKey: &req.Machine.Replacement, numberKey: &req.Number, lifeKey: &req.Life} {
+		n, err := strconv.ParseUint(cmp.Or(query.Get(key), "0"), 10, 32)
+		if err != nil {
+			return nil, problem.New(problem.Malformed, "the query's %q is not a number", key)
+		}
+		*field = uint32(n)
+	}
 	var reply *core.Reply
 	var ticket core.Ticket
 	s.store.with(func(r *core.Replica) { reply, ticket = r.Serve(from, req) })
 	if err := s.store.await(call.Context(), ticket); err != nil {
 		return nil, err
 	}
-	if err := s.store.journal.Complete(req, reply); err != nil {
-		return nil, problem.New(problem.LedgerUnavailable, "%v", err)
-	}
-	if !query.Has(replacementKey) {
-		reply.DropIDs()
+	if req.Step == core.Copy && reply.Granted {
+		s.store.complete(from, req, reply)
 	}
 	header.Set(keysField, s.store.pins().String())
 	body = reply.Append(nil)
@@ -93,16 +95,11 @@ func (s *server) copyFrom(ctx context.Context, peer int) error {
 			s.env.Log.Info("peer changed", "peer", endpoint.Name, "reachable", reachable, "error", err)
 		}
 		var voting bool
-		var superseded error
-		s.store.with(func(r *core.Replica) {
-			voting, superseded = r.Voting(), s.superseded(r)
-			if r.InDoubt() {
-				s.wantManifest()
-			}
-		})
+		var displaced error
+		s.store.with(func(r *core.Replica) { voting, displaced = r.Voting(), s.displaced(r) })
 		switch {
-		case superseded != nil:
-			return superseded
+		case displaced != nil:
+			return displaced
 		case s.isDisowned():
 			return fmt.Errorf("%s has been replaced or removed: its peers refuse its certificate", s.cfg.Name)
 		case progress == core.Rest && voting:
@@ -118,9 +115,11 @@ func (s *server) copyFrom(ctx context.Context, peer int) error {
 	return nil
 }
 
-func (s *server) superseded(r *core.Replica) error {
-	if !r.Superseded() {
+func (s *server) displaced(r *core.Replica) error {
+	if !r.Displaced() {
 		return nil
+	} else if !r.Superseded() {
+		return fmt.Errorf("a later process has joined the shard as %s: run each replica on one machine only", s.cfg.Name)
 	}
 	return fmt.Errorf(`%s has been replaced: its shard knows another machine of generation %d or higher. If this one is to take over, run "topology replace" again, and provision`,
 		s.cfg.Name, s.cfg.Generation)
@@ -140,11 +139,12 @@ func (s *server) isDisowned() bool {
 // step makes one request of a peer.
 func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.Progress, error) {
 	var req core.Request
-	var ok bool
-	if s.store.with(func(r *core.Replica) { req, ok = r.Ask(peer) }); !ok {
-		return core.Rest, nil
+	s.store.with(func(r *core.Replica) { req = r.Ask(peer) })
+	timeout := peerTimeout
+	if req.Life > 0 && req.Step != core.Copy {
+		timeout = greetTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reply, err := s.call(ctx, client, peer, req)
 	if err != nil {
@@ -152,17 +152,7 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 	}
 	for {
 		var progress core.Progress
-		s.store.with(func(r *core.Replica) {
-			was := r.Health()
-			wasVoting := r.Voting()
-			progress = r.Receive(peer, reply)
-			if was != core.Damaged && r.Health() == core.Damaged {
-				s.env.Log.Warn("the disk is older than a peer has seen it; catching up from the peers")
-			}
-			if !wasVoting && r.Voting() {
-				s.env.Log.Info("caught up; voting")
-			}
-		})
+		s.act(func(r *core.Replica) { progress = r.Receive(peer, reply) })
 		switch progress {
 		case core.ReceiveAgain:
 			runtime.Gosched() // lets waiting votes have the lock
@@ -178,7 +168,8 @@ func (s *server) step(ctx context.Context, client *http.Client, peer int) (core.
 
 // call sends a peer a request, and returns its reply unless it has other digest keys.
 func (s *server) call(ctx context.Context, client *http.Client, peer int, req core.Request) (*core.Reply, error) {
-	url := fmt.Sprintf("%s?%s=%d&%s=%d", s.cfg.Shard.Replicas[peer].URL(peerPath), replacementKey, req.Machine.Replacement, numberKey, req.Number)
+	url := fmt.Sprintf("%s?%s=%d&%s=%d&%s=%d", s.cfg.Shard.Replicas[peer].URL(peerPath),
+		replacementKey, req.Machine.Replacement, numberKey, req.Number, lifeKey, req.Life)
 	header, body, err := post(ctx, client, url, req.Append(nil), core.MaxReplySize)
 	if err != nil {
 		return nil, err

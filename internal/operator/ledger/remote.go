@@ -13,14 +13,13 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
-	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
 var (
 	errNoAnswer = errors.New("no answer in time")
-	errReplaced = errors.New("another machine has taken its place, in the same generation or a later one")
+	errLifeZero = errors.New("it votes in life 0, which the log has ended")
 )
 
 // A remote is a client's link to one replica. Ballots come back in the order of
@@ -40,18 +39,14 @@ type remote struct {
 	// voteTime is a moving average of how long its votes take, in nanoseconds.
 	voteTime atomic.Int64
 	// changed is called when the replica begins or ceases to vote, or stamps its votes with other runs. quorum is its shard's.
-	changed func()
-	quorum  *atomic.Bool
-	// marks returns the sightings of the whole shard.
-	marks func() [core.MaxReplicas]core.Sighting
-	// listed returns the replacements that the log has.
-	listed  func() replacements.List
-	backlog backlog
+	changed      func()
+	quorum       *atomic.Bool
+	lifeZeroOver func(shard uint16) bool
+	backlog      backlog
 
 	mu   sync.Mutex
 	link *link.Link
-	// seen is from the replica's last ballot as a voter, and runs from its last of all.
-	seen core.Sighting
+	// runs is from the replica's last ballot.
 	runs core.Runs
 	// waiting holds the spends that were sent on link and have no vote yet.
 	waiting []request
@@ -73,10 +68,10 @@ func (r *remote) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			err = nil
 		}
-		if !refused && errors.Is(err, errReplaced) {
+		if !refused && errors.Is(err, errLifeZero) {
 			r.log.Warn("refusing a ledger replica", "replica", r.endpoint.Name, "error", err)
 		}
-		refused = errors.Is(err, errReplaced)
+		refused = errors.Is(err, errLifeZero)
 		r.setVoting(false, err)
 		r.mu.Lock()
 		lost := r.waiting
@@ -105,9 +100,7 @@ func (r *remote) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	showing := core.ShowingTo(r.shape, r.index, r.marks())
-	showing.Brief = l.Name() == lastLinkName
-	l.Notify(nil, showing.Append(nil))
+	l.Notify(nil, core.Greeting(r.shape))
 	r.mu.Lock()
 	r.link = l
 	r.mu.Unlock()
@@ -189,16 +182,14 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 	if ballot.Shape != r.shape {
 		return fmt.Errorf("its shard has %d replicas, and this server's config lists %d", ballot.Shape.Replicas(), r.shape.Replicas())
 	}
+	if ballot.OfLifeZero() && r.lifeZeroOver(r.shard) {
+		return errLifeZero
+	}
 	n := len(ballot.Verdicts)
 	r.mu.Lock()
 	if n > len(r.waiting) {
 		r.mu.Unlock()
 		return errors.New("more votes than spends")
-	}
-	seen, counts := r.seen.After(r.index, ballot, r.listed().Machine(r.shard, r.endpoint.Name))
-	if r.seen = seen; !counts {
-		r.mu.Unlock()
-		return errReplaced
 	}
 	decided, otherRuns := r.waiting[:n], r.runs != ballot.Runs
 	r.waiting, r.ballots, r.votes = r.waiting[n:], r.ballots+1, r.votes+n
@@ -221,12 +212,6 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 	}
 	clear(decided)
 	return nil
-}
-
-func (r *remote) sighting() core.Sighting {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.seen
 }
 
 func (r *remote) lastRuns() core.Runs {

@@ -21,7 +21,7 @@ const (
 	machinesPath = "/v1/machines"
 )
 
-// Known is what one replica knows of the fleet's machines. A replica of the last release tells only Removed.
+// Known is what one replica knows of the fleet's machines.
 type Known struct {
 	// Removed also has each machine that was never removed or replaced, with the generation 0.
 	Removed mtls.Removed `json:"-"`

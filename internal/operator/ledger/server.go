@@ -14,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -24,6 +25,8 @@ const (
 	peerPath = "/v1/peer"
 	// StatusPath gives an operator the replica's Status, as JSON.
 	StatusPath = "/v1/status"
+	// linkName is the ALPN name of a spender's link.
+	linkName = link.Protocol + "+ledger/4"
 )
 
 // A server is one running replica.
@@ -40,9 +43,8 @@ type server struct {
 	behind chan struct{}
 	// spenders are those whose links are open. It is under the store's lock.
 	spenders map[*spender]bool
-	// vouchers are the spenders that have come, and recalled says that a later one has shown the disk to be old.
-	vouchers vouchers
-	recalled chan struct{}
+	// news says that the next report should not wait.
+	news chan struct{}
 	// bulk says that a large copy is under way.
 	bulk chan struct{}
 	// otherKey says of each peer that its last reply showed another digest key.
@@ -51,8 +53,7 @@ type server struct {
 	disowned [core.MaxReplicas]atomic.Bool
 }
 
-// Run runs a replica until ctx ends. It ends with an error, and must then be
-// started anew, if the outcome of a write is unknown.
+// Run runs a replica until ctx ends, and then seals. It ends with an error if another process has taken its place.
 // On a real machine it takes the process to be its own, and sets GOMAXPROCS.
 func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err := cfg.Validate(); err != nil {
@@ -99,8 +100,7 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	s := &server{
 		cfg: cfg, env: env, manifests: manifests, index: cfg.Shard.index(cfg.Name),
 		behind: make(chan struct{}, 1), bulk: make(chan struct{}, 1),
-		recalled: make(chan struct{}, 1), spenders: map[*spender]bool{},
-		vouchers: vouchers{came: map[string]bool{}, enough: make(chan struct{}, 1)},
+		news: make(chan struct{}, 1), spenders: map[*spender]bool{},
 	}
 	if s.id, err = mtls.Load(cfg.TLS); err != nil {
 		return err
@@ -111,14 +111,13 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	if s.keys, err = openKeyring(cfg.DigestKeys); err != nil {
 		return err
 	}
-	s.vouchers.require(cfg)
-	serve.FollowConfig(env, func(next Config) {
-		s.keys.files.Store(&next.DigestKeys)
-		s.vouchers.require(next)
-	})
+	serve.FollowConfig(env, func(next Config) { s.keys.files.Store(&next.DigestKeys) })
 	began := time.Now()
 	machine := core.Machine{Generation: cfg.Generation, Replacement: uint32(s.id.Replacement())}
-	if s.store, err = openStore(cfg, machine, s.keys.keys().checks(), env.Log); err != nil {
+	loading, loaded := context.WithCancel(ctx)
+	go s.reportLoading(loading, control)
+	s.store, err = openStore(cfg, machine, s.keys.keys().checks(), env.Log)
+	if loaded(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.store.close()) }()
@@ -126,10 +125,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 	env.Needs("ledger epochs", s.servesEpochs)
 	s.observe()
 
-	// The disk outlives the listener, whose last requests wait for it.
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	disk, stopDisk := context.WithCancel(context.WithoutCancel(ctx))
 	var g errgroup.Group
 	start := func(job func() error) {
 		g.Go(func() error {
@@ -137,15 +134,18 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 			return job()
 		})
 	}
-	start(func() error { return s.store.commit(disk) })
-	start(func() error { return s.store.tidy(ctx) })
-	start(func() error { return s.store.scrub(ctx, env.Log) })
-	start(func() error { return s.store.freeClosed(ctx) })
-	start(func() error { return s.follow(ctx, manifests) })
-	start(func() error { s.keys.follow(ctx, manifests, env.Log, s.store.pin); return nil })
-	g.Go(func() error { s.afterGrace(ctx, s.vouchers.enough, (*core.Replica).Vouch); return nil })
-	g.Go(func() error { s.afterGrace(ctx, s.recalled, (*core.Replica).Rejoin); return nil })
-	start(func() error { s.report(ctx, control); return nil })
+	for _, job := range []func(){
+		func() { s.store.commit(ctx) },
+		func() { s.store.tidy(ctx) },
+		func() { s.store.scrub(ctx) },
+		func() { s.store.freeClosed(ctx) },
+		func() { s.follow(ctx) },
+		func() { s.refresh(ctx) },
+		func() { s.keys.follow(ctx, manifests, env.Log, s.store.pin) },
+		func() { s.report(ctx, control) },
+	} {
+		start(func() error { job(); return nil })
+	}
 	if alone {
 		start(func() error { return s.scaleProcessors(ctx) })
 	}
@@ -155,9 +155,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 		}
 	}
 	start(func() error {
-		defer stopDisk()
 		config := s.id.ServerConfig()
-		config.NextProtos = []string{linkName, lastLinkName}
+		config.NextProtos = []string{linkName}
 		return serve.Links(ctx, cfg.Listen, config, s.handler(), func(conn *tls.Conn) { s.serveSpender(ctx, conn) })
 	})
 	return g.Wait()

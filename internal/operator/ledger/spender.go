@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -24,8 +25,6 @@ type spender struct {
 	link *link.Link
 	peer mtls.Peer
 	kind core.Kind
-	// lastRelease says that the spender can read no replacement's ID, and no run's number.
-	lastRelease bool
 
 	// These belong to the link's reader.
 	greeted bool
@@ -38,7 +37,7 @@ type spender struct {
 	heardAt time.Time
 }
 
-// A heldBallot waits for its commit.
+// A heldBallot is one of life 0, which waits for its commit, or one that must not pass such a ballot.
 type heldBallot struct {
 	ticket core.Ticket
 	core.Ballot
@@ -52,7 +51,7 @@ func (s *server) serveSpender(ctx context.Context, conn *tls.Conn) {
 		conn.Close()
 		return
 	}
-	p := &spender{peer: caller, kind: kind, lastRelease: conn.ConnectionState().NegotiatedProtocol == lastLinkName}
+	p := &spender{peer: caller, kind: kind}
 	s.store.with(func(*core.Replica) { s.spenders[p] = true })
 	defer s.store.with(func(*core.Replica) { delete(s.spenders, p) })
 	var refused error
@@ -87,7 +86,8 @@ func (s *server) heardSpenders() (names []string) {
 func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 	if !p.greeted {
 		p.greeted = true
-		return s.show(p, data)
+		shape, err := core.ParseGreeting(data)
+		return cmp.Or(err, s.checkShape(shape))
 	}
 	var shard uint16
 	if shard, p.spends, err = core.ParseSpends(data, p.spends); err != nil {
@@ -109,8 +109,9 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 		p.heardAt = time.Now()
 		idle := len(p.held) == 0
 		ticket := r.Vote(p.spends, &p.ballot)
-		if p.lastRelease {
-			p.ballot.Replacement, p.ballot.Number = 0, 0
+		if ticket <= s.store.synced && idle {
+			p.send(b, &p.ballot)
+			return
 		}
 		p.hold(ticket)
 		if more := p.release(b, s.store.synced); more && idle {
@@ -131,35 +132,18 @@ func (s *server) vote(b *link.Batch, p *spender, data []byte) (err error) {
 	return nil
 }
 
-// show takes in a link's first message, after which its spender vouches for the disk.
-func (s *server) show(p *spender, data []byte) error {
-	var seen core.Showing
-	if err := seen.Parse(data); err != nil {
-		return err
-	}
-	if err := s.checkShape(seen.Shape); err != nil {
-		return err
-	}
-	s.store.with(func(r *core.Replica) {
-		was := r.Health()
-		if r.Show(seen) {
-			offer(s.recalled, struct{}{})
-		}
-		if was != core.Damaged && r.Health() == core.Damaged {
-			s.env.Log.Warn("the disk is older than a gateway or an issuer has seen it; catching up from the peers")
-		}
-	})
-	s.vouchers.add(p.peer.Name)
-	return nil
+func (p *spender) send(b *link.Batch, ballot *core.Ballot) {
+	p.message = ballot.Append(p.message[:0])
+	p.link.Notify(b, p.message)
 }
 
 // hold queues p.ballot. All of one commit's votes share a ballot if they can.
 func (p *spender) hold(ticket core.Ticket) {
 	if n := len(p.held); n > 0 {
 		last := &p.held[n-1]
-		if last.ticket == ticket && last.Runs == p.ballot.Runs && last.Voting == p.ballot.Voting &&
+		if last.ticket == ticket && last.Runs == p.ballot.Runs && last.Voting == p.ballot.Voting && last.Mark == p.ballot.Mark &&
 			len(last.Verdicts)+len(p.ballot.Verdicts) <= core.MaxSpends {
-			last.Mark, last.Verdicts = p.ballot.Mark, append(last.Verdicts, p.ballot.Verdicts...)
+			last.Verdicts = append(last.Verdicts, p.ballot.Verdicts...)
 			return
 		}
 	}
@@ -171,8 +155,7 @@ func (p *spender) hold(ticket core.Ticket) {
 func (p *spender) release(b *link.Batch, synced core.Ticket) (more bool) {
 	n := 0
 	for ; n < len(p.held) && p.held[n].ticket <= synced; n++ {
-		p.message = p.held[n].Append(p.message[:0])
-		p.link.Notify(b, p.message)
+		p.send(b, &p.held[n].Ballot)
 	}
 	p.held = slices.Delete(p.held, 0, n)
 	return len(p.held) > 0

@@ -9,10 +9,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
-
-var errHung = errors.New("a write to the disk has hung")
 
 // Status is what a replica tells an operator.
 type Status struct {
@@ -24,20 +23,21 @@ type Status struct {
 	// Spenders names the gateways and issuers that it hears just now, in order.
 	Spenders []string `json:"spenders,omitempty"`
 	Voting   bool     `json:"voting"`
-	// Index is the replica's place in its shard. Runs has the run of each place, as its votes name them. The last release gives neither.
+	// State and Life are as the replica tells the controller. Release 3c689641 gives neither.
+	State founding.State `json:"state,omitempty"`
+	Life  uint32         `json:"life"`
+	// Index is the replica's place in its shard. Runs has the run of each place, as its votes name them.
 	Index int          `json:"index"`
 	Runs  []core.RunID `json:"runs,omitempty"`
-	// Problem says why the replica can accept no spend just now, unless it is only copying its peers.
+	// Problem says what is wrong with the replica, beyond that it has yet to earn its vote.
 	Problem string `json:"problem,omitempty"`
-	// Disk is "sound", "damaged" or "undiagnosed".
+	// Disk is "sound", or "damaged" while the replica refills its journal or writes it again.
 	Disk string `json:"disk"`
 	// WaitingFor names the peers that a starting replica has yet to copy.
 	WaitingFor []string      `json:"waiting_for,omitempty"`
 	Epochs     []EpochStatus `json:"epochs"`
-	// Token epochs below ClosedBelow are refused. Those below VoidBelow were
-	// closed early, because most disks were damaged.
+	// Token epochs below ClosedBelow are refused.
 	ClosedBelow uint32 `json:"closed_below"`
-	VoidBelow   uint32 `json:"void_below,omitempty"`
 }
 
 // EpochStatus describes an open epoch.
@@ -65,8 +65,6 @@ func (s Status) Awaited() string {
 }
 
 // CanAccept reports whether these voters of one shard could accept a spend by themselves: a quorum of them knows each other's runs.
-//
-// Voters of the last release do not tell their runs. Each has met all its peers, or in a shard of five all but one, so there they need a fourth voter.
 func CanAccept(voters []*Status) bool {
 	var tally core.Tally
 	for _, voter := range voters {
@@ -76,8 +74,7 @@ func CanAccept(voters []*Status) bool {
 			tally.Add(voter.Index, core.Yes, runs)
 		}
 	}
-	allTold := tally.Count(core.Yes) == len(voters)
-	return tally.Accepted() || !allTold && len(voters) >= tally.Shape.Replicas()-1
+	return tally.Accepted()
 }
 
 func (s *server) status() Status {
@@ -85,8 +82,11 @@ func (s *server) status() Status {
 	s.store.with(func(r *core.Replica) {
 		state, runs := r.State(), r.Runs()
 		status.Runs = runs[:len(s.cfg.Shard.Replicas)]
-		status.Voting, status.Disk = r.Voting(), r.Health().String()
-		status.ClosedBelow, status.VoidBelow = state.Floors[core.Tokens], state.VoidBelow
+		status.Voting, status.State, status.Life = r.Voting(), r.Doing(), r.Life()
+		status.ClosedBelow, status.Disk = state.Floors[core.Tokens], "sound"
+		if state.Damaged || r.Rewriting() {
+			status.Disk = "damaged"
+		}
 		for i, peer := range s.cfg.Shard.Replicas {
 			if i != s.index {
 				status.Peers = append(status.Peers, peer.Name)
@@ -105,24 +105,10 @@ func (s *server) status() Status {
 func (s *server) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	status := s.status()
 	status.Spenders = s.heardSpenders()
-	var problem error
-	if s.store.hung() {
-		problem = errHung
-	}
-	if problem = cmp.Or(problem, s.servesEpochs(), s.awaitsOnlySpenders()); problem != nil {
+	if problem := cmp.Or(s.store.trouble(), s.servesEpochs()); problem != nil {
 		status.Problem = problem.Error()
 	}
 	writeJSON(w, status)
-}
-
-// awaitsOnlySpenders says whose word the replica lacks, if it lacks nothing else.
-func (s *server) awaitsOnlySpenders() error {
-	var awaits bool
-	s.store.with(func(r *core.Replica) { awaits = r.AwaitsOnlySpenders() })
-	if lacking := s.vouchers.lacking(); awaits && lacking != "" {
-		return fmt.Errorf("waiting to hear from %s", lacking)
-	}
-	return nil
 }
 
 func (s *server) ready() error {
@@ -132,24 +118,15 @@ func (s *server) ready() error {
 			return fmt.Errorf("%s and this replica have different digest key files", peer.Name)
 		}
 	}
-	var awaitsSpenders bool
-	var unlisted error
-	m, _ := s.manifests.Latest()
-	s.store.with(func(r *core.Replica) { awaitsSpenders, unlisted = r.AwaitsSpenders(), s.checkListed(r, m) })
-	lacking, unvouched := s.vouchers.lacking(), s.awaitsOnlySpenders()
-	switch {
-	case s.store.hung():
-		return errHung
-	case unvouched != nil:
-		return unvouched
-	case len(status.WaitingFor) > 0 && awaitsSpenders && lacking != "":
-		return fmt.Errorf("waiting to copy %s, and to hear from %s", status.Awaited(), lacking)
-	case len(status.WaitingFor) > 0:
-		return fmt.Errorf("waiting to copy %s", status.Awaited())
-	case !status.Voting && unlisted != nil:
-		return unlisted
+	switch trouble := s.store.trouble(); {
+	case trouble != nil:
+		return trouble
+	case status.State == founding.Applying:
+		return fmt.Errorf("waiting to copy %s, or for the log to found a new life of the shard", status.Awaited())
+	case !status.Voting && status.Life == 0:
+		return fmt.Errorf("waiting to hear from the log, and to copy %s", status.Awaited())
 	case !status.Voting:
-		return errors.New("the shard is new, or most of its disks were damaged; waiting for the log, to learn whether to void epochs")
+		return fmt.Errorf("waiting to copy %s", status.Awaited())
 	case len(status.Epochs) == 0 && status.ClosedBelow == 0:
 		return errors.New("waiting for a manifest")
 	}
@@ -172,21 +149,19 @@ func (s *server) observe() {
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 14),
 	})
 	s.env.Metrics.MustRegister(votes, s.store.syncTime)
-	gauge := func(name, help string, holds func(Status) bool) {
-		s.env.Gauge(name, help, func() float64 {
-			if holds(s.status()) {
-				return 1
-			}
-			return 0
+	gauge := func(name, help string, holds func(*core.Replica) bool) {
+		s.env.Gauge(name, help, func() (value float64) {
+			s.store.with(func(r *core.Replica) {
+				if holds(r) {
+					value = 1
+				}
+			})
+			return value
 		})
 	}
-	gauge("blindlot_ledger_voting", "1 if the replica has caught up and votes.", func(s Status) bool { return s.Voting })
-	gauge("blindlot_ledger_damaged", "1 while the replica refills an empty, old or corrupt disk.",
-		func(s Status) bool { return s.Disk == core.Damaged.String() })
-	gauge("blindlot_ledger_void", "1 from the voiding of token epochs until the log closes a later one.",
-		func(s Status) bool { return s.VoidBelow > 0 && s.VoidBelow == s.ClosedBelow })
-	gauge("blindlot_ledger_mending", "1 while the replica writes its journal again, because part of it has gone bad.",
-		func(Status) bool { return s.store.journal.Mending() })
+	gauge("blindlot_ledger_voting", "1 if the replica has caught up and votes.", (*core.Replica).Voting)
+	gauge("blindlot_ledger_mending", "1 while the replica must write its journal again, because a write has failed or part of it has gone bad.", (*core.Replica).Rewriting)
+	s.env.Gauge("blindlot_ledger_life", "The latest life of its shard that the replica knows.", func() float64 { return float64(s.status().Life) })
 	s.env.Gauge("blindlot_ledger_spends_held", "Spends held, over all open epochs.", func() float64 { return float64(s.status().Spends()) })
 	s.env.Ready("ledger", s.ready)
 }

@@ -5,9 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/ledgertest"
 )
 
 func TestStatusNamesOnlyTheSpendersThatAReplicaHears(t *testing.T) {
@@ -27,13 +28,22 @@ func TestStatusNamesOnlyTheSpendersThatAReplicaHears(t *testing.T) {
 	hears("client", "far")
 }
 
-// The replicas ask each other again and again meanwhile, which must not pass for the cause.
-func TestStatusSaysThatAReplicaWaitsForSpenders(t *testing.T) {
-	r := start(t, 1)
-	r.forgetSpends(config.Path(t.TempDir()))
-	const unvouched = "waiting to hear from 1 of the gateways and issuers: none has come"
-	r.awaitUnready(r.replicas[0], unvouched)
-	if got := r.status(r.replicas[0]).Problem; got != unvouched {
-		t.Errorf("the problem is %q, want %q", got, unvouched)
-	}
+func (r *rig) status(replica *ledgertest.Replica) (status ledger.Status) {
+	client := r.party.Identity(mtls.Operator, "operator").HTTPClient(mtls.Ledger)
+	defer client.CloseIdleConnections()
+	endpoint := serve.Endpoint{Name: replica.Config.Name, Addr: replica.Config.Listen}
+	r.must(serve.GetJSON(r.Context(), client, endpoint.URL(ledger.StatusPath), &status))
+	return status
+}
+
+// awaitUnready returns once a replica gives a reason that has these words. It must not be ready before that.
+func (r *rig) awaitUnready(replica *ledgertest.Replica, reason string) {
+	r.Helper()
+	r.eventually("said "+reason, func() bool {
+		err := replica.Readiness()
+		if err == nil {
+			r.Fatalf("%s is ready", replica.Config.Name)
+		}
+		return strings.Contains(err.Error(), reason)
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"larchmere.example/blindlot/internal/base/durable"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/operator/ledger/inline"
 	"larchmere.example/blindlot/internal/operator/ledger/journal"
@@ -24,14 +25,20 @@ import (
 )
 
 const (
-	// commitGap is the least time between the commits of a busy replica. A commit
-	// costs as much CPU as hundreds of votes, so on a fast disk it pays to wait.
-	commitGap   = 500 * time.Microsecond
-	extractSize = 2 << 20
+	// commitEvery is how long spends gather for one commit. No ballot waits for it, except in life 0.
+	commitEvery = 100 * time.Millisecond
+	// commitGap takes its place in life 0, for a busy replica. A commit costs as much CPU as hundreds of votes.
+	commitGap = 500 * time.Microsecond
+	// failurePause is the time between tries at a disk that has failed.
+	failurePause = time.Second
+	extractSize  = 2 << 20
+	// recitedAtOnce bounds the digests that are listed from memory while votes wait.
+	recitedAtOnce = 1 << 16
 )
 
 var (
 	errStopping = problem.New(problem.LedgerUnavailable, "the replica is stopping")
+	errHung     = errors.New("a write to the disk has hung")
 	errStalled  = errors.New("too many of its votes wait for the disk")
 )
 
@@ -40,6 +47,7 @@ type store struct {
 	journal  *journal.Journal
 	lock     *flock.Flock
 	dir      string
+	log      *slog.Logger
 	syncTime prometheus.Histogram
 	// wake tells commit that there may be something to write.
 	wake chan struct{}
@@ -51,7 +59,9 @@ type store struct {
 	pinned keyChecks
 	// writing is when the commit under way began, or zero.
 	writing time.Time
-	// owed lists the spenders that have ballots waiting for a commit.
+	// failure is why the last commit failed, or nil.
+	failure error
+	// owed lists the spenders that have ballots of life 0 waiting for a commit.
 	owed []*spender
 	// advanced is closed, and replaced, when synced moves or stopped is set.
 	advanced chan struct{}
@@ -65,24 +75,12 @@ func journalConfig(cfg Config) journal.Config {
 	}
 }
 
-// Create prepares the data folder of a replica of a new shard. A replica that
-// replaces another, or has lost its disk, starts on an empty folder instead.
+// Create makes a replica's data folder. Starting the replica does that too, since the log, and no disk, says that a shard is new.
 func Create(cfg Config) error {
 	if err := cfg.validateReplica(); err != nil {
 		return err
 	}
-	if cfg.Generation > 0 {
-		return fmt.Errorf("%s is a replacement, and would forget spent tokens if it were created: start it on an empty folder", cfg.Name)
-	}
-	lock, err := lockFolder(string(cfg.DataDir))
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := journal.Create(journalConfig(cfg)); err != nil {
-		return fmt.Errorf("%s: %w", cfg.DataDir, err)
-	}
-	return nil
+	return durable.MkdirAll(string(cfg.DataDir))
 }
 
 func lockFolder(dir string) (*flock.Flock, error) {
@@ -98,12 +96,14 @@ func lockFolder(dir string) (*flock.Flock, error) {
 }
 
 func openStore(cfg Config, machine core.Machine, keys keyChecks, log *slog.Logger) (s *store, err error) {
-	s = &store{dir: string(cfg.DataDir), wake: make(chan struct{}, 1), advanced: make(chan struct{})}
+	s = &store{dir: string(cfg.DataDir), log: log, wake: make(chan struct{}, 1), advanced: make(chan struct{})}
 	if s.lock, err = lockFolder(string(cfg.DataDir)); err != nil {
 		return nil, err
 	}
 	disk := journalConfig(cfg)
-	s.replica = core.New(core.Config{Shape: disk.Shape, Index: disk.Index, Machine: machine, Lag: copyLag, Rand: rand.Reader})
+	s.replica = core.New(core.Config{
+		Shard: disk.Shard, Shape: disk.Shape, Index: disk.Index, Machine: machine, Lag: copyLag, Chunk: recitedAtOnce, Rand: rand.Reader,
+	})
 	var damage string
 	if s.journal, damage, err = journal.Open(disk, s.replica); err != nil {
 		s.replica.Close()
@@ -116,7 +116,7 @@ func openStore(cfg Config, machine core.Machine, keys keyChecks, log *slog.Logge
 		return nil, errors.Join(err, s.close())
 	}
 	if damage != "" {
-		log.Warn("the disk is damaged; refilling it from the peers", "cause", damage)
+		log.Warn("the disk holds no usable journal, so the replica will copy everything from its peers", "cause", damage)
 	}
 	return s, nil
 }
@@ -165,46 +165,86 @@ func (s *store) await(ctx context.Context, ticket core.Ticket) error {
 	}
 }
 
-// commit writes changes as they come. Those that come during one sync share the
-// next. It ends at the first failure, since the disk's content is then unknown.
-func (s *store) commit(ctx context.Context) error {
+// commit writes changes as they gather. When ctx ends it stops the replica, and writes its seal.
+func (s *store) commit(ctx context.Context) {
 	defer s.advance(func() { s.stopped = true })
-	var b link.Batch
-	var previous time.Time
-	for {
+	for previous := (time.Time{}); ; {
 		select {
 		case <-s.wake:
 		case <-ctx.Done():
-			return nil
+			s.with((*core.Replica).Stop)
+			for wrote, _ := s.write(); wrote; wrote, _ = s.write() {
+			}
+			return
 		}
 		runtime.Gosched() // the other links that are ready join this commit
-		s.mu.Lock()
-		if !s.replica.Pending() {
-			s.mu.Unlock()
-			continue
-		}
-		c, ticket := s.replica.Take()
 		began := time.Now()
-		s.writing = began
-		s.mu.Unlock()
-		if err := s.journal.Append(c); err != nil {
-			return err
-		}
-		s.syncTime.Observe(time.Since(began).Seconds())
-		var voted bool
-		s.advance(func() {
-			s.synced = ticket
-			s.writing = time.Time{}
-			voted = len(s.owed) > 0
-			s.owed = slices.DeleteFunc(s.owed, func(p *spender) bool { return !p.release(&b, ticket) })
-		})
-		b.Flush()
-		s.with((*core.Replica).Synced)
-		if rest := commitGap - time.Since(began); voted && rest > 0 && began.Sub(previous) < 2*commitGap {
+		_, voted := s.write()
+		var failed, pressing bool
+		s.with(func(r *core.Replica) { failed, pressing = s.failure != nil, r.Pressing() })
+		switch rest := commitGap - time.Since(began); {
+		case failed:
+			_ = sleep.For(ctx, failurePause)
+		case !pressing:
+			_ = sleep.For(ctx, commitEvery)
+		case voted && rest > 0 && began.Sub(previous) < 2*commitGap:
 			inline.Sleep(rest)
 		}
 		previous = began
 	}
+}
+
+// write makes one commit, if one is pending. It reports whether that is durable, and whether ballots were waiting for it.
+func (s *store) write() (wrote, voted bool) {
+	s.mu.Lock()
+	if !s.replica.Pending() {
+		s.mu.Unlock()
+		return false, false
+	}
+	c, ticket := s.replica.Take()
+	began := time.Now()
+	s.writing = began
+	s.mu.Unlock()
+	head, err := s.journal.Append(c)
+	s.syncTime.Observe(time.Since(began).Seconds())
+	var b link.Batch
+	defer b.Flush()
+	s.advance(func() {
+		if err != nil && s.failure == nil {
+			s.log.Error("the disk has failed; the replica goes on from memory, and keeps trying to write its journal again", "error", err)
+		}
+		if s.writing, s.failure = (time.Time{}), err; err != nil {
+			s.replica.LoseJournal()
+			return
+		}
+		s.replica.Synced(head)
+		s.synced, voted = ticket, len(s.owed) > 0
+		s.owed = slices.DeleteFunc(s.owed, func(p *spender) bool { return !p.release(&b, ticket) })
+	})
+	return err == nil, voted
+}
+
+// lose has the journal written again from memory, since part of it has gone bad.
+func (s *store) lose(cause error) {
+	s.with(func(r *core.Replica) {
+		if !r.Rewriting() {
+			s.log.Warn("part of the journal has gone bad; writing it again from memory", "cause", cause)
+			r.LoseJournal()
+		}
+	})
+}
+
+// complete adds the digests to the reply that has granted a peer's Copy: from the journal if it can give them, or else from memory.
+func (s *store) complete(from int, req core.Request, reply *core.Reply) {
+	if s.trouble() == nil {
+		held, err := s.journal.Complete(req, reply)
+		if held {
+			return
+		} else if err != nil {
+			s.lose(err)
+		}
+	}
+	s.with(func(r *core.Replica) { r.Recite(from, req, reply) })
 }
 
 func (s *store) advance(change func()) {
@@ -215,9 +255,12 @@ func (s *store) advance(change func()) {
 	s.advanced = make(chan struct{})
 }
 
-// hung reports whether a commit has been waiting for the disk for longer than any spend can.
-func (s *store) hung() bool {
+// trouble returns why the disk takes no commits just now.
+func (s *store) trouble() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.writing.IsZero() && time.Since(s.writing) > 2*voteTimeout
+	if !s.writing.IsZero() && time.Since(s.writing) > 2*voteTimeout {
+		return errHung
+	}
+	return s.failure
 }

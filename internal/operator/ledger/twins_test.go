@@ -65,8 +65,9 @@ func TestAReplacementWithNoIDGivesWayToItsTwin(t *testing.T) {
 	r.remembers(tokens)
 }
 
+// Outside life 0, two voters soon learn of each other's runs through a third.
 func TestVotersThatDoNotPairLeaveTokensUnspent(t *testing.T) {
-	r, e := startFive(t)
+	r, e := startInLifeZero(t, 5)
 	a, b := r.replicas[0], r.replicas[1]
 	a.Stop()
 	a.Config.Shard.Replicas = slices.Clone(a.Config.Shard.Replicas)

@@ -5,72 +5,19 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger"
-	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
-	"larchmere.example/blindlot/internal/verify/manifest"
 )
-
-// A Log is a source of manifests that a test sets by hand.
-type Log struct {
-	mu      sync.Mutex
-	latest  *manifest.Manifest
-	changed chan struct{}
-}
-
-// NewLog returns a Log whose manifest is m.
-func NewLog(m *manifest.Manifest) *Log { return &Log{latest: m, changed: make(chan struct{})} }
-
-// Publish makes m the latest manifest.
-func (l *Log) Publish(m *manifest.Manifest) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.publish(m)
-}
-
-func (l *Log) publish(m *manifest.Manifest) {
-	close(l.changed)
-	l.latest, l.changed = m, make(chan struct{})
-}
-
-// ReportReplacement implements ledger.Controller.
-func (l *Log) ReportReplacement(_ context.Context, e replacements.Entry) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	next := *l.latest
-	next.Extensions = maps.Clone(next.Extensions)
-	replacements.Set(&next, replacements.In(&next).With(e))
-	l.publish(&next)
-	return nil
-}
-
-// ReportVoid implements ledger.Controller. The test rotates the key.
-func (l *Log) ReportVoid(context.Context, uint32) error { return nil }
-
-// Latest implements ledger.Manifests.
-func (l *Log) Latest() (*manifest.Manifest, <-chan struct{}) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.latest, l.changed
-}
-
-// Refresh implements ledger.Manifests.
-func (l *Log) Refresh(context.Context) error { return nil }
-
-// AwaitFresh implements ledger.Manifests.
-func (l *Log) AwaitFresh(context.Context) error { return nil }
 
 // A Cluster is shards numbered from 0, with digest key 0.
 type Cluster struct {
@@ -118,9 +65,6 @@ func StartSized(t testing.TB, party *mtlstest.Party, manifests ledger.Log, sizes
 				},
 				Shard: ledger.Shard{ID: shard.ID, Replicas: slices.Clone(shard.Replicas)}, DigestKeys: c.Client.DigestKeys,
 			}}
-			if err := ledger.Create(r.Config); err != nil {
-				t.Fatal(err)
-			}
 			r.Start()
 			t.Cleanup(r.Stop)
 			replicas[i] = r

@@ -70,7 +70,7 @@ func (w *World) AddShard() {
 func (l *Ledger) serve(replica int, c *tls.Conn) {
 	var spender *link.Link
 	spender = link.New(c, link.Options{Notice: func(b *link.Batch, p []byte) {
-		// The one other message shows the spender's marks, which only a replica with a disk needs.
+		// The one other message is the spender's greeting.
 		if _, spends, err := core.ParseSpends(p, nil); err == nil {
 			spender.Notify(b, l.vote(replica, spends).Append(nil))
 		}
@@ -81,7 +81,7 @@ func (l *Ledger) serve(replica int, c *tls.Conn) {
 func (l *Ledger) vote(replica int, spends []core.Spend) *core.Ballot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	ballot := &core.Ballot{Runs: core.Runs{1, 2, 3}, Voting: true, Mark: 1}
+	ballot := &core.Ballot{Runs: core.Runs{1, 2, 3}, Voting: true}
 	l.votes += len(spends)
 	for _, spend := range spends {
 		yeses, verdict := l.yeses[spend.Digest], core.Yes

@@ -1,12 +1,13 @@
 package core
 
-import "slices"
+import (
+	"slices"
 
-// A claim is a spend of quota that names its owner, and may be repeated: a replica says yes as long as every vote
-// that it knows of for that digest went to one of the owners named. So an issuer whose reply was lost can ask again.
-// If a quorum says yes to a claim, no owner that it leaves out has had a quorum or will get one.
-//
-// Votes are stored as further digests of the epoch, so journals and copies hold nothing new.
+	"larchmere.example/blindlot/internal/operator/ledger/digestset"
+)
+
+// A claim is a spend of quota that names its owners, and may be repeated, so an issuer whose reply was lost can ask again.
+// If a quorum says yes to a claim, no claim that names none of its owners has had a quorum or will get one.
 
 // An Owner is a random number that an issuer keeps to itself.
 type Owner uint64
@@ -14,7 +15,7 @@ type Owner uint64
 // MaxOwners is the most owners that one claim may name.
 const MaxOwners = 64
 
-// ownerEpoch closed in 1970. A replica that knows no claims answers Closed for it, and takes the claim for a plain spend.
+// ownerEpoch closed in 1970. In a list of spends it marks an entry that names an owner.
 var ownerEpoch = Epoch{Kind: Quota}
 
 // ClaimedBy returns the entries that stand for a claim in a list of spends.
@@ -29,84 +30,114 @@ func (s Spend) ClaimedBy(owners []Owner) []Spend {
 // NamesOwner reports whether s is no spend, but an owner of the next one in its list.
 func (s Spend) NamesOwner() bool { return s.Epoch == ownerEpoch && s.Seal == 0 }
 
-// derive returns a digest that stands for a fact about another digest. It uses the finalizer of SplitMix64, which is a permutation.
-func derive(digest, fact uint64) uint64 {
-	mix := func(x uint64) uint64 {
-		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-		x = (x ^ x>>27) * 0x94d049bb133111eb
-		return x ^ x>>31
-	}
-	return mix(mix(digest+0x9e3779b97f4a7c15) ^ fact)
-}
-
-// voted stands for "this voter said yes to a claim of digest", and votedFor adds to whose. A voter is a replica's index or a run.
-func voted(digest, voter uint64) uint64 { return derive(digest, voter) }
-
-func votedFor(digest, voter uint64, owner Owner) uint64 {
-	return derive(voted(digest, voter), uint64(owner))
-}
+func claimsOf(quota Epoch) Epoch { return Epoch{Claims, quota.Number} }
 
 // spendQuota reports whether the replica says yes to a claim, or with no owners to a plain spend, and stores that vote.
 func (r *Replica) spendQuota(s Spend, owners []Owner) bool {
-	set, self, run := r.set(s.Epoch), uint64(r.config.Index), uint64(r.Run())
-	opposes := func(voter uint64) bool {
-		return set.Has(voted(s.Digest, voter)) &&
-			!slices.ContainsFunc(owners, func(o Owner) bool { return set.Has(votedFor(s.Digest, voter, o)) })
-	}
-	for i := range r.config.Shape.Replicas() {
-		if opposes(uint64(i)) {
-			return false
-		}
-	}
-	switch {
-	case opposes(run):
+	if r.refusedInLifeZero(s, owners) {
 		return false
+	}
+	e := claimsOf(s.Epoch)
+	switch claims := r.claimSet(e); {
 	case len(owners) == 0:
-		return r.spendOnce(s.Epoch, s.Digest)
-	case set.Has(s.Digest) && !set.Has(voted(s.Digest, self)):
-		return false // some replica said yes to a plain spend
+		return !claims.has(s.Digest) && r.spendOnce(s.Epoch, s.Digest)
+	case r.state.Life == 0:
+		r.claimInLifeZero(s, owners[0])
+		return true
+	default:
+		if claims.addFirst(s.Digest, owners[0]) {
+			r.record(e, s.Digest, uint64(owners[0]))
+		}
+		return claims.vote(s.Digest, owners, r.runCount)
 	}
-	if !set.Has(voted(s.Digest, self)) {
-		r.spendOnce(s.Epoch, votedFor(s.Digest, self, owners[0]))
+}
+
+func (r *Replica) claimSet(e Epoch) *claimSet {
+	if r.claims[e] == nil {
+		r.claims[e] = new(claimSet)
 	}
-	// The digest itself is stored for replicas that know no claims.
-	if set.Add(voted(s.Digest, self)); set.Add(s.Digest) {
-		r.recordHeld(s.Epoch, s.Digest)
+	return r.claims[e]
+}
+
+// claimBits is how many top bits of a slot's digest choose its map. A map is listed in one step, which no vote should wait long for.
+const claimBits = 8
+
+// A claimSet has, for each slot of one quota epoch, every owner that this replica or a copied one has said yes to.
+type claimSet struct {
+	slots [1 << claimBits]map[uint64]slot
+	// rivals has the owners after the first, in the order in which they came.
+	rivals map[uint64][]Owner
+	len    int
+}
+
+type slot struct {
+	first Owner
+	// run is the last of this process's runs that has said yes, and rivals is how many the slot had at that run's first yes.
+	run, rivals uint32
+}
+
+func (c *claimSet) mapOf(digest uint64) *map[uint64]slot { return &c.slots[digest>>(64-claimBits)] }
+
+func (c *claimSet) has(digest uint64) bool {
+	_, has := (*c.mapOf(digest))[digest]
+	return has
+}
+
+// addFirst gives the slot an owner, if it has none.
+func (c *claimSet) addFirst(digest uint64, owner Owner) (added bool) {
+	if c.has(digest) {
+		return false
 	}
-	// A peer that this run has not copied may yet bring a vote from a lost disk, under the same index. So the run also keeps
-	// its votes apart, in memory. The next run needs none of that, since it copies another voter of every accepted claim.
-	if set.Add(voted(s.Digest, run)) {
-		set.Add(votedFor(s.Digest, run, owners[0]))
+	slots := c.mapOf(digest)
+	if *slots == nil {
+		*slots = map[uint64]slot{}
 	}
+	(*slots)[digest] = slot{first: owner}
+	c.len++
 	return true
 }
 
-// recordHeld puts digests that the replica holds into the next commit. One that it holds for a claim is
-// followed by the replica's vote, by which withoutClaimed tells it from a plain spend.
-func (r *Replica) recordHeld(e Epoch, digests ...uint64) {
-	if e.Kind != Quota {
-		r.record(e, digests...)
-		return
-	}
-	for _, digest := range digests {
-		r.record(e, digest)
-		if vote := voted(digest, uint64(r.config.Index)); r.sets[e].Has(vote) {
-			r.record(e, vote)
+// addAll takes slots and owners in turn, and returns the pairs that were new.
+func (c *claimSet) addAll(pairs []uint64) (added []uint64) {
+	for pair := range slices.Chunk(pairs, 2) {
+		digest, owner := pair[0], Owner(pair[1])
+		if !c.addFirst(digest, owner) {
+			if (*c.mapOf(digest))[digest].first == owner || slices.Contains(c.rivals[digest], owner) {
+				continue
+			}
+			if c.rivals == nil {
+				c.rivals = map[uint64][]Owner{}
+			}
+			c.rivals[digest] = append(c.rivals[digest], owner)
 		}
+		added = append(added, pair...)
 	}
+	return added
 }
 
-// withoutClaimed returns the first n digests of a peer's batch, less those that the peer stored for a claim.
-// Its votes stand in for them, and would otherwise read as plain spends, which shut out the owner too.
-func withoutClaimed(b *Batch, n, peer int) []uint64 {
-	if b.Epoch.Kind != Quota {
-		return b.Digests[:n]
+// vote says yes if the claim names every owner that the slot has. A run that has said yes before ignores the rivals that it has
+// copied since. None of those can win without naming the owners that this run had, and the winner's issuer can still ask again.
+func (c *claimSet) vote(digest uint64, owners []Owner, run uint32) bool {
+	slots, rivals := *c.mapOf(digest), c.rivals[digest]
+	s := slots[digest]
+	if s.run == run {
+		rivals = rivals[:s.rivals]
 	}
-	kept := make([]uint64, 0, n)
-	for i, digest := range b.Digests[:n] {
-		if i+1 == len(b.Digests) || b.Digests[i+1] != voted(digest, uint64(peer)) {
-			kept = append(kept, digest)
+	if !slices.Contains(owners, s.first) || slices.ContainsFunc(rivals, func(o Owner) bool { return !slices.Contains(owners, o) }) {
+		return false
+	}
+	slots[digest] = slot{s.first, run, uint32(len(rivals))}
+	return true
+}
+
+// part is digestset.Set.Part for pairs.
+func (c *claimSet) part(i int) (pairs []uint64, next int) {
+	const step = digestset.Parts >> claimBits
+	for digest, s := range c.slots[i/step] {
+		pairs = append(pairs, digest, uint64(s.first))
+		for _, rival := range c.rivals[digest] {
+			pairs = append(pairs, digest, uint64(rival))
 		}
 	}
-	return kept
+	return pairs, (i/step + 1) * step
 }

@@ -4,19 +4,17 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"golang.org/x/crypto/cryptobyte"
-
-	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
-// A version leads every message. A ballot with a mark and a Showing each have their own, as the journal has.
-const version, markedVersion, showingVersion = 1, 2, 3
+// A version leads every message. A ballot of life 0, a greeting, and a reply outside life 0 each have their own.
+const version, markedVersion, greetingVersion, livingVersion = 1, 2, 3, 4
 
-// withIDs is added to the version of a message that has replacements' IDs and runs' numbers. A ballot and a reply have them only if one is not zero.
+// withIDs is added to the version of a message that has the IDs of replacements.
 const withIDs = 8
 
 // shapeShift is where a version has the shape of its shard, so that a server that takes a shard for another shape gets nowhere.
-// A list of spends is the same for both, since it follows a Showing.
+// A list of spends is the same for both, since it follows a greeting.
 const shapeShift = 4
 
 func (s Shape) version(v uint8) uint8 { return uint8(s)<<shapeShift | v }
@@ -43,23 +41,38 @@ func AppendSpends(b []byte, shard uint16, spends []Spend) []byte {
 
 // ParseSpends decodes spends into the room of buf.
 func ParseSpends(data []byte, buf []Spend) (shard uint16, spends []Spend, err error) {
-	d := message(data)
+	d := message(data, version)
 	d.otherVersion = d.otherVersion || d.shape != Three // a list of spends names no shape
 	shard, spends = d.u16(), buf[:0]
 	for d.more() && len(spends) < MaxSpends {
-		spends = append(spends, Spend{d.epoch(), d.u64(), d.u64()})
+		spends = append(spends, Spend{d.epoch(Quota), d.u64(), d.u64()})
 	}
 	return shard, spends, d.end("list of spends")
 }
 
+// Greeting returns the first message of a spender's link. Release 3c689641 has marks where this has zeros.
+func Greeting(shape Shape) []byte {
+	const sightingSize = 24
+	return append([]byte{shape.version(greetingVersion + withIDs)}, make([]byte, (1+shape.Replicas())*sightingSize)...)
+}
+
+// ParseGreeting returns the shape that a spender takes the shard for.
+func ParseGreeting(data []byte) (Shape, error) {
+	d := message(data, greetingVersion+withIDs)
+	d.need(d.s.Skip(len(Greeting(d.shape)) - 1))
+	return d.shape, d.end("greeting")
+}
+
 // Append encodes the ballot.
 func (v *Ballot) Append(b []byte) []byte {
-	if v.Mark == 0 {
+	switch {
+	case v.Mark == 0:
 		b = append(b, v.Shape.version(version))
-	} else {
-		ids := v.idForm()
-		b = ids.append(order.AppendUint64(append(b, ids.version(v.Shape, markedVersion)), uint64(v.Mark)), v.Replacement)
-		b = ids.append(b, uint32(v.Number))
+	case v.Replacement == 0:
+		b = order.AppendUint64(append(b, v.Shape.version(markedVersion)), uint64(v.Mark))
+	default:
+		b = order.AppendUint64(append(b, v.Shape.version(markedVersion+withIDs)), uint64(v.Mark))
+		b = order.AppendUint32(order.AppendUint32(b, v.Replacement), 0)
 	}
 	for _, run := range v.Runs[:v.Shape.Replicas()] {
 		b = order.AppendUint64(b, uint64(run))
@@ -73,53 +86,24 @@ func (v *Ballot) Append(b []byte) []byte {
 
 // Parse decodes a ballot into v.
 func (v *Ballot) Parse(data []byte) error {
-	d := message(data)
-	v.Mark, v.Replacement, v.Number = 0, 0, 0
-	if len(data) > 0 && data[0]&^withIDs == d.shape.version(markedVersion) {
-		d = messageOf(markedVersion, data)
-		v.Mark, v.Replacement, v.Number = Mark(d.u64()), d.id(), RunNumber(d.id())
-		d.need(v.Mark != 0 && d.ids == v.idForm())
+	d := message(data, version, markedVersion, markedVersion+withIDs)
+	*v = Ballot{Shape: d.shape, Verdicts: v.Verdicts[:0]}
+	if d.version != version {
+		v.Mark, v.Replacement = Mark(d.u64()), d.id()
+		d.id() // the run's number in 3c689641
+		d.need(v.Mark != 0)
 	}
-	v.Shape, v.Runs = d.shape, Runs{}
 	for i := range d.shape.Replicas() {
 		v.Runs[i] = RunID(d.u64())
 	}
-	v.Voting, v.Verdicts = d.bool(), v.Verdicts[:0]
+	v.Voting = d.bool()
 	for d.more() && len(v.Verdicts) < MaxSpends {
 		v.Verdicts = append(v.Verdicts, Verdict(d.below(uint8(Verdicts))))
 	}
 	return d.end("ballot")
 }
 
-// Append encodes what a spender shows.
-func (s *Showing) Append(b []byte) []byte {
-	ids := idForm(!s.Brief)
-	b = s.append(append(b, ids.version(s.Shape, showingVersion)), ids)
-	for _, seen := range s.Shard[:s.Shape.Replicas()] {
-		if s.Brief {
-			b = order.AppendUint16(b, seen.machine().Generation)
-		} else {
-			b = seen.append(b, ids)
-		}
-	}
-	return b
-}
-
-// Parse decodes that into s.
-func (s *Showing) Parse(data []byte) error {
-	d := messageOf(showingVersion, data)
-	*s = Showing{Sighting: d.sighting(), Shape: d.shape, Brief: !bool(d.ids)}
-	for i := range d.shape.Replicas() {
-		if s.Brief {
-			s.Shard[i].Mark = Mark(d.u16()) << generationShift
-		} else {
-			s.Shard[i] = d.sighting()
-		}
-	}
-	return d.end("showing")
-}
-
-// Append encodes the request, but for the asker's Replacement and Number. The caller sends those beside it, where a peer of the last release ignores them.
+// Append encodes the request, but for the asker's Life, Replacement and Number. The caller sends those beside it, as release 3c689641 expects.
 func (r *Request) Append(b []byte) []byte {
 	b = append(order.AppendUint64(append(b, r.Shape.version(version)), r.ID), byte(r.Step))
 	b = order.AppendUint16(order.AppendUint64(b, uint64(r.Run)), r.Machine.Generation)
@@ -128,56 +112,96 @@ func (r *Request) Append(b []byte) []byte {
 
 // Parse decodes a request into r.
 func (r *Request) Parse(data []byte) error {
-	d := message(data)
-	*r = Request{d.u64(), Step(d.below(uint8(steps))), RunID(d.u64()), d.machine(), d.u64(), d.position(), d.position(), d.shape, 0}
+	d := message(data, version)
+	*r = Request{
+		Shape: d.shape, ID: d.u64(), Step: Step(d.below(uint8(steps))), Run: RunID(d.u64()), Machine: d.machine(),
+		Challenge: d.u64(), From: d.position(), Until: d.position(),
+	}
 	return d.end("request")
 }
 
+// These say whether a replica grants. Release 3c689641 gives its disk's health there, which may also be 0 for "not yet known".
+const grantsByte, refusesByte = 1, 2
+
 // Append encodes the reply.
 func (r *Reply) Append(b []byte) []byte {
-	ids := r.idForm()
-	b = order.AppendUint64(order.AppendUint64(append(b, ids.version(r.Facts.Shape, version)), r.ID), uint64(r.Run))
-	b = appendBool(append(r.Machine.append(b, ids), byte(r.Health)), r.Granted)
+	shape, form := r.Facts.Shape, r.Facts.form()
+	form.ids = form.ids || r.Machine.Replacement != 0
+	v, grants := uint8(version), byte(refusesByte)
+	if form.living {
+		v = livingVersion
+	}
+	if form.ids {
+		v += withIDs
+	}
+	if r.Grants {
+		grants = grantsByte
+	}
+	b = order.AppendUint64(order.AppendUint64(append(b, shape.version(v)), r.ID), uint64(r.Run))
+	b = appendBool(append(r.Machine.append(b, form), grants), r.Granted)
 	b = order.AppendUint16(order.AppendUint64(b, r.Challenge), uint16(len(r.Sizes)))
 	for _, size := range r.Sizes {
 		b = order.AppendUint32(size.Epoch.append(b), size.Held)
 	}
-	b = r.Facts.append(b, ids)
-	b = appendBool(r.Next.append(r.Head.append(b)), r.Done)
-	for _, number := range r.Facts.Numbers[:r.Facts.Shape.Replicas()] {
-		b = ids.append(b, uint32(number))
+	b = appendBool(r.Next.append(r.Head.append(r.Facts.append(b, form))), r.Done)
+	if form.living {
+		b = appendVector(b, r.Vector[:shape.Replicas()])
+	} else if form.ids {
+		b = append(b, make([]byte, 4*shape.Replicas())...) // the runs' numbers in 3c689641
 	}
 	return appendBatches(b, r.Batches)
 }
 
 // Parse decodes a reply into r.
 func (r *Reply) Parse(data []byte) error {
-	d := messageOf(version, data)
-	*r = Reply{d.u64(), RunID(d.u64()), d.machine(), Health(d.below(uint8(healths))), d.bool(), d.u64(), d.sizes(),
-		Extract{Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool()}}
-	for i := range d.shape.Replicas() {
-		r.Facts.Numbers[i] = RunNumber(d.id())
+	d := message(data, version, version+withIDs, livingVersion+withIDs)
+	*r = Reply{
+		ID: d.u64(), Run: RunID(d.u64()), Machine: d.machine(), Grants: d.below(refusesByte+1) != refusesByte, Granted: d.bool(),
+		Challenge: d.u64(), Sizes: d.sizes(), Facts: d.facts(), Head: d.position(), Next: d.position(), Done: d.bool(),
+	}
+	if d.living {
+		r.Vector = d.vector()
+	} else if d.ids {
+		d.need(d.s.Skip(4 * d.shape.Replicas()))
 	}
 	r.Batches = d.batches(nil)
-	d.need(d.ids == r.idForm())
 	return d.end("reply")
 }
+
+// A form says which fields a reply or a stored state has.
+type form struct {
+	// ids says that machines have their IDs, and living that the life is above 0. Release 3c689641 reads neither such a reply nor such a journal.
+	ids, living bool
+}
+
+func (f Facts) form() form {
+	hasID := slices.ContainsFunc(f.Machines[:], func(m Machine) bool { return m.Replacement != 0 })
+	return form{ids: hasID || f.Life > 0, living: f.Life > 0}
+}
+
+// storedForms has the forms of a state in the order of their bytes in a commit. Each has one for every shape, from 1 on.
+var storedForms = []form{{}, {ids: true}, {ids: true, living: true}}
 
 // Append encodes the commit.
 func (c *Commit) Append(b []byte) []byte {
 	b = order.AppendUint64(b, uint64(c.Mark))
-	if s := c.State; s == nil {
-		b = append(b, 0)
-	} else {
-		form, ids := 1+s.Shape, s.idForm()
-		if ids {
-			form += shapes
+	s := c.State
+	if s == nil {
+		return appendBatches(append(b, 0), c.Batches)
+	}
+	form := s.form()
+	b = append(b, byte(1+slices.Index(storedForms, form)*int(shapes)+int(s.Shape)))
+	b = appendBool(s.append(b, form), s.Damaged)
+	for _, p := range s.Copied[:s.Shape.Replicas()] {
+		b = p.append(b)
+	}
+	if form.living {
+		for _, id := range s.Withdrawn {
+			b = order.AppendUint64(b, uint64(id))
 		}
-		b = appendBool(s.append(append(b, byte(form)), ids), s.Damaged)
-		for _, p := range s.Copied[:s.Shape.Replicas()] {
-			b = p.append(b)
+		if b = appendBool(b, s.Seal != nil); s.Seal != nil {
+			b = appendVector(order.AppendUint32(b, s.Seal.Life), s.Seal.Vector[:s.Shape.Replicas()])
 		}
-		b = s.appendAccusation(s.appendSources(b))
 	}
 	return appendBatches(b, c.Batches)
 }
@@ -186,18 +210,26 @@ func (c *Commit) Append(b []byte) []byte {
 func (c *Commit) Parse(data []byte) error {
 	d := decoder{s: data}
 	*c = Commit{Mark: Mark(d.u64()), Batches: c.Batches}
-	if form := d.below(1 + 2*uint8(shapes)); form > 0 {
-		d.shape, d.ids = Shape(form-1)%shapes, Shape(form) > shapes
-		c.State = &State{Facts: d.facts(), Damaged: d.bool()}
-		d.need(d.ids == c.State.idForm())
-		for i := range d.shape.Replicas() {
-			c.State.Copied[i] = d.position()
-		}
-		d.sources(c.State)
-		d.accusation(c.State)
+	if n := d.below(1 + uint8(len(storedForms))*uint8(shapes)); n > 0 {
+		d.shape, d.form = Shape(n-1)%shapes, storedForms[Shape(n-1)/shapes]
+		c.State = d.state()
 	}
 	c.Batches = d.batches(c.Batches[:0])
 	return d.end("commit")
+}
+
+func (m Machine) append(b []byte, f form) []byte {
+	if b = order.AppendUint16(b, m.Generation); f.ids {
+		b = order.AppendUint32(b, m.Replacement)
+	}
+	return b
+}
+
+func appendVector(b []byte, runs []lives.Run) []byte {
+	for _, run := range runs {
+		b = order.AppendUint64(order.AppendUint32(order.AppendUint16(b, run.Generation), run.Number), run.ID)
+	}
+	return b
 }
 
 func appendBool(b []byte, v bool) []byte {
@@ -212,16 +244,18 @@ func (e Epoch) append(b []byte) []byte {
 }
 
 func (p Position) append(b []byte) []byte {
-	return order.AppendUint32(order.AppendUint64(order.AppendUint64(b, uint64(p.Run)), p.Segment), p.Offset)
+	return order.AppendUint32(order.AppendUint64(order.AppendUint64(b, p.Writer), p.Segment), p.Offset)
 }
 
-func (f Facts) append(b []byte, ids idForm) []byte {
+func (f Facts) append(b []byte, form form) []byte {
 	for _, floor := range f.Floors {
 		b = order.AppendUint32(b, floor)
 	}
-	b = order.AppendUint32(b, f.VoidBelow)
+	b = order.AppendUint32(b, f.Life)
 	for i := range f.Shape.Replicas() {
-		b = order.AppendUint64(f.Machines[i].append(b, ids), uint64(f.Marks[i]))
+		if b = f.Machines[i].append(b, form); !form.living {
+			b = order.AppendUint64(b, uint64(f.Marks[i]))
+		}
 	}
 	b = order.AppendUint16(b, uint16(len(f.Open)))
 	for _, t := range f.Open {
@@ -239,93 +273,4 @@ func appendBatches(b []byte, batches []Batch) []byte {
 		}
 	}
 	return b
-}
-
-// A decoder gives zeros after its first failure, which end reports.
-type decoder struct {
-	s                 cryptobyte.String
-	bad, otherVersion bool
-	shape             Shape
-	ids               idForm
-}
-
-// message begins one that never has IDs.
-func message(data []byte) decoder {
-	d := messageOf(version, data)
-	d.otherVersion = d.otherVersion || bool(d.ids)
-	return d
-}
-
-func messageOf(version uint8, data []byte) decoder {
-	d := decoder{s: data}
-	first := d.u8()
-	d.shape, d.ids = Shape(first>>shapeShift)%shapes, first&withIDs != 0
-	d.otherVersion = first&^withIDs != d.shape.version(version) && !d.bad
-	return d
-}
-
-func (d *decoder) end(what string) error {
-	switch {
-	case d.otherVersion:
-		return problem.New(problem.UpdateApp, "ledger %s of an unknown version", what)
-	case d.bad || !d.s.Empty():
-		return problem.New(problem.Malformed, "malformed ledger %s", what)
-	}
-	return nil
-}
-
-func (d *decoder) need(ok bool)    { d.bad = d.bad || !ok }
-func (d *decoder) more() bool      { return !d.bad && !d.s.Empty() }
-func (d *decoder) u8() (v uint8)   { d.need(d.s.ReadUint8(&v)); return v }
-func (d *decoder) u16() (v uint16) { d.need(d.s.ReadUint16(&v)); return v }
-func (d *decoder) u32() (v uint32) { d.need(d.s.ReadUint32(&v)); return v }
-func (d *decoder) u64() (v uint64) { d.need(d.s.ReadUint64(&v)); return v }
-func (d *decoder) bool() bool      { return d.below(2) == 1 }
-
-func (d *decoder) below(limit uint8) uint8 {
-	v := d.u8()
-	d.need(v < limit)
-	return v % limit
-}
-
-func (d *decoder) epoch() Epoch       { return Epoch{Kind(d.below(uint8(kinds))), d.u32()} }
-func (d *decoder) position() Position { return Position{RunID(d.u64()), d.u64(), d.u32()} }
-
-func (d *decoder) sizes() (sizes []Size) {
-	for n := d.u16(); n > 0 && !d.bad; n-- {
-		sizes = append(sizes, Size{d.epoch(), d.u32()})
-	}
-	return sizes
-}
-
-func (d *decoder) facts() Facts {
-	f := Facts{Shape: d.shape, Floors: Floors{d.u32(), d.u32()}, VoidBelow: d.u32()}
-	for i := range d.shape.Replicas() {
-		f.Machines[i], f.Marks[i] = d.machine(), Mark(d.u64())
-	}
-	for i, n := 0, int(d.u16()); i < n && !d.bad; i++ {
-		t := Terms{d.epoch(), d.u16(), d.u64()}
-		d.need(!f.Floors.Closed(t.Epoch) && (i == 0 || f.Open[i-1].Epoch.compare(t.Epoch) < 0))
-		f.Open = append(f.Open, t)
-	}
-	return f
-}
-
-// batches reads to the end, into the room of an empty list.
-func (d *decoder) batches(batches []Batch) []Batch {
-	for d.more() {
-		e, n := d.epoch(), int(d.u32())
-		var raw []byte
-		if d.need(n > 0 && n <= len(d.s)/8 && d.s.ReadBytes(&raw, 8*n)); d.bad {
-			return nil
-		}
-		batches = slices.Grow(batches, 1)[:len(batches)+1]
-		last := &batches[len(batches)-1]
-		digests := slices.Grow(last.Digests[:0], n)[:n]
-		for i := range digests {
-			digests[i] = order.Uint64(raw[8*i:])
-		}
-		*last = Batch{e, digests}
-	}
-	return batches
 }

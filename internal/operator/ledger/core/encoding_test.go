@@ -1,10 +1,12 @@
 package core
 
 import (
-	"bytes"
 	"errors"
+	"reflect"
 	"testing"
 
+	"larchmere.example/blindlot/internal/operator/controller/founding"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -26,24 +28,38 @@ func (s *spends) Parse(data []byte) (err error) {
 }
 
 var (
-	someFacts = Facts{
-		Floors: Floors{3, 20000}, VoidBelow: 2, Machines: [MaxReplicas]Machine{{}, {1, 0}, {2, 5}}, Marks: [MaxReplicas]Mark{7, 8, 9},
-		Numbers: [MaxReplicas]RunNumber{1, 2, 3}, Open: []Terms{{Epoch{Tokens, 3}, 1, 77}, {Epoch{Quota, 20000}, 0, 78}},
+	someOpen     = []Terms{{Epoch{Tokens, 3}, 1, 77}, {Epoch{Quota, 20000}, 0, 78}}
+	someMachines = [MaxReplicas]Machine{{}, {1, 0}, {2, 5}}
+	someFacts    = []Facts{
+		{Floors: Floors{3, 20000}, Marks: [MaxReplicas]Mark{7, 8, 9}, Open: someOpen},
+		{Floors: Floors{3, 20000}, Machines: someMachines, Marks: [MaxReplicas]Mark{7, 8, 9}, Open: someOpen},
+		{Shape: Five, Life: 4, Floors: Floors{3, 20000}, Machines: someMachines, Open: someOpen},
 	}
-	someBatches = []Batch{{Epoch{Tokens, 3}, []uint64{1, 2, 3}}, {Epoch{Quota, 20000}, []uint64{4}}}
+	someVector  = lives.Vector{{ID: 1}, 4: {Generation: 2, Number: 3, ID: 4}}
+	someBatches = []Batch{{Epoch{Tokens, 3}, []uint64{1, 2, 3}}, {Epoch{Quota, 20000}, []uint64{4}}, {Epoch{Claims, 20000}, []uint64{5, 6}}}
 )
 
-// fuzz checks that whatever parses has exactly one encoding.
-func fuzz(f *testing.F, value encoded) {
-	seed := value.Append(nil)
-	if err := value.Parse(seed); err != nil {
-		f.Fatal(err)
+// fuzz checks that each seed comes back as it was, and that whatever parses does so again once it is encoded.
+// Some bytes of release 3c689641's are skipped, so a value may have several encodings.
+func fuzz[T any, P interface {
+	*T
+	encoded
+}](f *testing.F, seeds ...P) {
+	comesBack := func(t testing.TB, value P) {
+		back := P(new(T))
+		if err := back.Parse(value.Append(nil)); err != nil || !reflect.DeepEqual(back, value) {
+			t.Errorf("%+v comes back as %+v, %v", value, back, err)
+		}
 	}
-	f.Add(seed)
-	f.Add(seed[:len(seed)/2])
+	for _, seed := range seeds {
+		comesBack(f, seed)
+		data := seed.Append(nil)
+		f.Add(data)
+		f.Add(data[:len(data)/2])
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if value.Parse(data) == nil && !bytes.Equal(value.Append(nil), data) {
-			t.Errorf("%x parses, but encodes as %x", data, value.Append(nil))
+		if value := P(new(T)); value.Parse(data) == nil {
+			comesBack(t, value)
 		}
 	})
 }
@@ -51,48 +67,48 @@ func fuzz(f *testing.F, value encoded) {
 func FuzzSpends(f *testing.F) { fuzz(f, &spends{2, []Spend{{Epoch{Quota, 9}, 5, 6}, {}}}) }
 
 func FuzzBallot(f *testing.F) {
-	fuzz(f, &Ballot{Runs{1, 2, 3}, true, 0, []Verdict{Yes, NotVoting}, Three, 0, 0})
-}
-
-func FuzzMarkedBallot(f *testing.F) {
-	fuzz(f, &Ballot{Runs{1, 2, 3, 4, 5}, true, 9, []Verdict{Yes}, Five, 7, 8})
-}
-
-// released is what a spender of 68e117b shows replica 1, with marks of the generations 4, 5 and 6.
-const released = "\x03" + "\x00\x00\x00\x00\x00\x00\x00\x02" + "\x00\x05\x00\x00\x00\x00\x00\x03" + "\x00\x04\x00\x05\x00\x06"
-
-func TestAShowingIsEncodedAsTheLastReleaseDid(t *testing.T) {
-	seen := ShowingTo(Three, 1, [MaxReplicas]Sighting{{1, 4 << 48, 7, 1}, {2, 5<<48 | 3, 8, 1}, {3, 6 << 48, 9, 1}})
-	seen.Brief = true
-	if got := seen.Append(nil); string(got) != released {
-		t.Errorf("got %x, want %x", got, released)
-	}
-	var got Showing
-	seen = Showing{Sighting{2, 5<<48 | 3, 0, 0}, [MaxReplicas]Sighting{{Mark: 4 << 48}, {Mark: 5 << 48}, {Mark: 6 << 48}}, Three, true}
-	if err := got.Parse([]byte(released)); got != seen || err != nil {
-		t.Errorf("got %v, %v", got, err)
-	}
-}
-
-func FuzzShowing(f *testing.F) {
-	fuzz(f, &Showing{Sighting{2, 3, 4, 5}, [MaxReplicas]Sighting{{4, 5, 6, 7}}, Three, false})
+	fuzz(f, &Ballot{Three, Runs{1, 2, 3}, true, []Verdict{Yes, NotVoting}, 0, 0}, &Ballot{Three, Runs{1}, true, nil, 9, 0},
+		&Ballot{Five, Runs{1, 2, 3, 4, 5}, true, []Verdict{Yes}, 9, 7})
 }
 
 func FuzzRequest(f *testing.F) {
-	fuzz(f, &Request{1, Copy, 2, Machine{Generation: 3}, 4, Position{5, 6, 7}, Position{8, 9, 10}, Three, 0})
+	fuzz(f, &Request{ID: 1, Step: Copy, Run: 2, Machine: Machine{Generation: 3}, Challenge: 4, From: Position{5, 6, 7}, Until: Position{8, 9, 10}})
 }
 
 func FuzzReply(f *testing.F) {
-	fuzz(f, &Reply{1, 2, Machine{2, 5}, Damaged, true, 4, []Size{{Epoch{Quota, 1}, 2}}, Extract{someFacts, Position{5, 6, 7}, someBatches, Position{8, 9, 10}, true}})
+	var seeds []*Reply
+	for _, facts := range someFacts {
+		seeds = append(seeds, &Reply{1, 2, facts.Machines[2], true, true, 4, lives.Vector{}, []Size{{Epoch{Quota, 1}, 2}}, facts, Position{5, 6, 7}, someBatches, Position{8, 9, 10}, true})
+	}
+	seeds[2].Vector = someVector
+	fuzz(f, seeds...)
 }
 
 func FuzzCommit(f *testing.F) {
-	accusation := Accusation{[MaxReplicas]Sighting{1: {7, 8, 9, 10}}, 2}
-	fuzz(f, &Commit{&State{someFacts, true, [MaxReplicas]Position{1: {1, 2, 3}}, [MaxReplicas]Source{2: {4, 5, 6}}, accusation}, 4, someBatches})
+	var seeds []*Commit
+	for _, facts := range someFacts {
+		seeds = append(seeds, &Commit{State: &State{Facts: facts, Damaged: true, Copied: [MaxReplicas]Position{1: {1, 2, 3}}}, Mark: 4, Batches: someBatches})
+	}
+	seeds[2].State.Seal, seeds[2].State.Withdrawn = &founding.Seal{Life: 3, Vector: someVector}, [4]RunID{8, 9}
+	fuzz(f, seeds...)
+}
+
+func TestAGreetingGivesItsShape(t *testing.T) {
+	for shape := range shapes {
+		greeting := Greeting(shape)
+		if got, err := ParseGreeting(greeting); got != shape || err != nil {
+			t.Errorf("got %v, %v", got, err)
+		}
+		for _, bad := range [][]byte{nil, greeting[:len(greeting)-1], append(greeting, 0)} {
+			if _, err := ParseGreeting(bad); err == nil {
+				t.Errorf("%d bytes pass for a greeting", len(bad))
+			}
+		}
+	}
 }
 
 func TestUnknownVersion(t *testing.T) {
-	for _, value := range []encoded{&spends{}, &Ballot{}, &Showing{}, &Request{}, &Reply{}} {
+	for _, value := range []encoded{&spends{}, &Ballot{}, &Request{}, &Reply{}} {
 		data := value.Append(nil)
 		data[0]++
 		if _, ok := value.(*Ballot); ok { // it has both versions

@@ -4,7 +4,7 @@ package core
 type Machine struct {
 	Generation uint16 `json:"generation"`
 	// Replacement is the random ID that a machine got with its generation. It is zero in generation 0, and for a machine
-	// that the last release made or runs. Such a machine counts as earlier than one of its generation that has an ID.
+	// that an early release made. Such a machine counts as earlier than one of its generation that has an ID.
 	Replacement uint32 `json:"replacement,omitempty"`
 }
 
@@ -26,23 +26,19 @@ func (m Machine) Latest(other Machine) Machine {
 }
 
 // Superseded reports whether another machine has this replica's place: a later one, or a twin that came first.
-// Its peers then refuse it, and it should stop.
 func (r *Replica) Superseded() bool { return r.state.Machines[r.config.Index] != r.config.Machine }
 
-// FollowMachine takes in the machine that a manifest lists in this replica's own place.
-func (r *Replica) FollowMachine(m Machine) { r.learn(r.config.Index, m) }
-
-// learn takes in that a machine has held place i, and forgets all about one that no longer does.
+// learn takes in that a machine has held place i. That only ever adds refusals, so that a replaced machine and its successor do not keep displacing each other.
 func (r *Replica) learn(i int, m Machine) {
-	if m = r.state.Machines[i].Latest(m); m == r.state.Machines[i] {
-		return
+	if m = r.state.Machines[i].Latest(m); m != r.state.Machines[i] {
+		r.state.Machines[i], r.peers[i], r.dirty = m, peer{promise: r.peers[i].promise}, true
+		if r.state.Life == 0 && i != r.config.Index {
+			r.vector[i].ID = 0
+		}
 	}
-	r.state.Machines[i], r.dirty = m, true
-	if i != r.config.Index {
-		r.runs[i], r.peers[i] = 0, peer{}
+	if i == r.config.Index && r.Superseded() {
+		r.displace()
 	}
-	// The mark is the new machine's now, and this one must not move it.
-	r.voting = r.voting && !r.Superseded()
 }
 
 // admit learns of the machine that sent a message, and reports whether it holds place i. A twin does not displace the machine that came first.

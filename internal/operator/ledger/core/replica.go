@@ -2,91 +2,99 @@ package core
 
 import (
 	"io"
-	"maps"
 	"slices"
 
 	"larchmere.example/blindlot/internal/operator/ledger/digestset"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
-
-// maxBacklog bounds the digests that wait for a slow disk.
-const maxBacklog = 1 << 19
 
 // Config is what a replica is provisioned with.
 type Config struct {
+	Shard   uint16
 	Shape   Shape
 	Index   int
 	Machine Machine
 	// Lag is how many polls old a peer's digests are before a voting replica copies them. So many polls
 	// must outlast a spend: a digest that arrived by copy ahead of its spend would turn a yes into a refusal.
 	Lag int
-	// Rand gives run IDs, challenges and request IDs, and must not fail.
+	// Chunk is about how many digests go from memory into one commit or one reply.
+	Chunk int
+	// Rand gives all IDs and challenges, and must not fail.
 	Rand io.Reader
 }
 
-// A Replica is one run of one replica. It is not safe for concurrent use.
+// A phase says what a replica's present run is doing.
+type phase uint8
+
+const (
+	// A starting run has neither copied a quorum of voters nor been named a founder.
+	starting phase = iota
+	voting
+	// These two are final: the process has no further run. A displaced one has heard of a later run or machine in its place.
+	stopped
+	displaced
+)
+
+// A Replica is one process of one replica. It goes through a new run each time that it seals. It is not safe for concurrent use.
 type Replica struct {
 	config Config
 	state  State
-	// sets holds every digest that the journal holds or will hold.
+	// sets and claims hold all that this process has loaded, copied or said yes to. They lose only closed epochs.
 	sets   map[Epoch]*digestset.Set
+	claims map[Epoch]*claimSet
 	closed []*digestset.Set
 
-	// voting stays false until a quorum of peers has been copied in this run. Any one of them may be
-	// the only holder in reach of a spend that this replica's disk has lost.
-	voting bool
-	runs   Runs
-	number RunNumber
-	peers  [MaxReplicas]peer
-	// ended has the latest of the peers' runs that have ended since this run began to vote.
-	ended []RunID
-	// unused says that the run began on a disk that was created and has never voted. vouched is set by Vouch.
-	unused, vouched bool
-	// known is the mark that earlier runs are known to have reached, and shown the highest that spenders have seen beyond it.
-	known, shown Mark
-	// together says that a peer was starting when this run was. recalled holds from Show until Rejoin.
-	together, recalled bool
-	// heedsBefore is lastTogether without this run's own start, until that ends.
-	heedsBefore RunNumber
-	// sawDamage has bit i set if peer i was damaged while this run's disk seemed sound.
-	sawDamage uint8
-	// inherited is what earlier runs stored in sawRefills.
-	inherited Source
-	// wouldVoidBelow is the floor that a voiding would have set when the peers were last asked anew, or zero.
-	wouldVoidBelow uint32
+	phase phase
+	// vector has this run in its own place. While the run votes, outside life 0, no place of it ever goes down.
+	vector lives.Vector
+	// runCount counts the runs of this process.
+	runCount uint32
+	peers    [MaxReplicas]peer
+	// announced says that this process has announced a run in its present life.
+	announced bool
+
+	// logged is the shard's life in the latest manifest, or nil before the first. confirmed is set by Confirm.
+	logged    *lives.Life
+	confirmed bool
+	// applicant is the ID under which the process offers to found a life. It is never announced, and is used once at most.
+	applicant RunID
+	applied   bool
+
 	// heldKeys and loggedKeys have the check value of each digest key, by ID: of the replica's own, and as the log gives it.
 	heldKeys, loggedKeys map[uint16]uint64
 
-	// What the next commit will hold.
-	dirty   bool
-	batches []Batch
-	backlog int
-
-	taken       Ticket
-	takenFloors Floors
+	cache
 }
 
 // New returns a replica with nothing on its disk. Load then gives it the
 // disk's digests, and Start the state that its commits ended in.
 func New(config Config) *Replica {
-	r := &Replica{config: config, sets: map[Epoch]*digestset.Set{}, loggedKeys: map[uint16]uint64{}}
-	r.state.Shape = config.Shape
-	r.runs[config.Index] = RunID(r.random())
+	r := &Replica{config: config, sets: map[Epoch]*digestset.Set{}, claims: map[Epoch]*claimSet{}, loggedKeys: map[uint16]uint64{}}
+	r.state.Shape, r.applicant = config.Shape, RunID(r.random())
+	r.beginRun()
 	return r
 }
 
 // Load gives the replica the digests of an epoch that are on disk already.
 func (r *Replica) Load(e Epoch, set *digestset.Set) { r.sets[e] = set }
 
-// Start ends the loading.
-func (r *Replica) Start(s State) {
-	r.state = s
+// LoadClaims is Load for part of an epoch of kind Claims.
+func (r *Replica) LoadClaims(b Batch) { r.claimSet(b.Epoch).addAll(b.Digests) }
+
+// Start ends the loading. head is the end of the journal.
+func (r *Replica) Start(s State, head Position) {
+	r.state, r.head = s, head
 	r.state.Facts = s.clone()
-	r.known, r.inherited, r.heedsBefore = s.Marks[r.config.Index], *r.sawRefills(), *r.lastTogether()
-	r.unused = !s.Damaged && s.Marks[r.config.Index] == 0
-	// Another machine's disk may be a copy, and that machine may have gone on voting out of everybody's sight.
-	r.state.Damaged = s.Damaged || !r.unused && s.Machines[r.config.Index] != r.config.Machine
+	r.judgeDiskInLifeZero()
 	r.learn(r.config.Index, r.config.Machine)
 	r.drop(s.Floors)
+}
+
+// beginRun gives the process a new run, which has asked and granted nothing.
+func (r *Replica) beginRun() {
+	r.phase, r.vector, r.peers = starting, lives.Vector{}, [MaxReplicas]peer{}
+	r.vector[r.config.Index].ID = r.random()
+	r.runCount++
 }
 
 // Close frees the replica's memory.
@@ -97,17 +105,22 @@ func (r *Replica) Close() {
 	for _, set := range r.TakeClosed() {
 		set.Free(nil)
 	}
-	r.voting = false
+	r.phase = stopped
 }
 
-// Run returns this run's ID.
-func (r *Replica) Run() RunID { return r.runs[r.config.Index] }
+// Run returns the present run's ID.
+func (r *Replica) Run() RunID { return RunID(r.own().ID) }
+
+func (r *Replica) own() lives.Run { return r.vector[r.config.Index] }
 
 // Runs returns the runs with which the replica stamps its votes.
-func (r *Replica) Runs() Runs { return r.runs }
+func (r *Replica) Runs() Runs { return idsOf(r.vector) }
 
-// Voting reports whether the replica has caught up.
-func (r *Replica) Voting() bool { return r.voting }
+// Voting reports whether the present run has earned its vote.
+func (r *Replica) Voting() bool { return r.phase == voting }
+
+// Life returns the latest life that the replica has heard of. If it votes, it votes in that one.
+func (r *Replica) Life() uint32 { return r.state.Life }
 
 // State returns a copy of the replica's state, durable or not.
 func (r *Replica) State() State {
@@ -116,27 +129,15 @@ func (r *Replica) State() State {
 	return s
 }
 
-// Held returns the number of digests held for e.
-func (r *Replica) Held(e Epoch) int {
+// Held returns the number of spends held for e.
+func (r *Replica) Held(e Epoch) (n int) {
 	if set := r.sets[e]; set != nil {
-		return set.Len()
+		n = set.Len()
 	}
-	return 0
-}
-
-// Follow takes in what a manifest says: the floors, and the open epochs that this
-// shard serves. An old manifest changes nothing.
-func (r *Replica) Follow(floors Floors, open []Terms) {
-	for kind, floor := range floors {
-		raise(r, &r.state.Floors[kind], floor)
+	if claims := r.claims[claimsOf(e)]; claims != nil && e.Kind == Quota {
+		n += claims.len
 	}
-	r.state.Open = slices.DeleteFunc(r.state.Open, func(t Terms) bool { return r.state.Floors.Closed(t.Epoch) })
-	for _, t := range open {
-		if i, known := r.find(t.Epoch); !known && !r.state.Floors.Closed(t.Epoch) {
-			r.state.Open = slices.Insert(r.state.Open, i, t)
-			r.dirty = true
-		}
-	}
+	return n
 }
 
 // HoldKeys gives the replica the check values of its digest keys, by ID. The caller never changes
@@ -147,89 +148,20 @@ func (r *Replica) HoldKeys(checks map[uint16]uint64) { r.heldKeys = checks }
 // that ID, since a shard with another key would be sent tokens that the others have accepted.
 func (r *Replica) FollowKey(id uint16, check uint64) { r.loggedKeys[id] = check }
 
-// Pending reports whether Take has something to give.
-func (r *Replica) Pending() bool { return r.dirty || r.backlog > 0 }
-
-// Take returns all changes since the last commit. The caller writes them, and
-// calls Synced before it takes again. If the write fails the replica is unusable.
-func (r *Replica) Take() (Commit, Ticket) {
-	c := Commit{Mark: r.state.Marks[r.config.Index], Batches: r.batches}
-	if r.dirty {
-		c.State = new(r.State())
-	}
-	r.dirty, r.batches, r.backlog = false, nil, 0
-	r.taken++
-	r.takenFloors = r.state.Floors
-	return c, r.taken
-}
-
-// Synced says that the commit last taken is durable. Only now may the sets of
-// the epochs that it closed be dropped.
-func (r *Replica) Synced() { r.drop(r.takenFloors) }
-
-func (r *Replica) drop(floors Floors) {
-	for e, set := range r.sets {
-		if floors.Closed(e) {
-			r.closed = append(r.closed, set)
-			delete(r.sets, e)
-		}
+func (r *Replica) close(floors Floors) {
+	if r.state.Close(floors) {
+		r.dirty = true
 	}
 }
 
-// TakeClosed hands over the sets of closed epochs. Freeing one takes seconds, which no vote should wait for.
-func (r *Replica) TakeClosed() []*digestset.Set {
-	closed := r.closed
-	r.closed = nil
-	return closed
-}
-
-// Touch makes a commit pending, and returns its ticket.
-func (r *Replica) Touch() Ticket {
-	r.dirty = true
-	return r.ticket()
-}
-
-// A Rewrite is how far a replica has come in giving all its digests to the journal again.
-type Rewrite struct {
-	epoch Epoch
-	part  int
-}
-
-// Rewrite puts some more digests into the next commit, unless the disk is behind, and reports whether all have gone.
-func (r *Replica) Rewrite(at *Rewrite) (done bool) {
-	for _, e := range slices.SortedFunc(maps.Keys(r.sets), Epoch.compare) {
-		if at.epoch.compare(e) < 0 {
-			*at = Rewrite{epoch: e}
-		}
-		for ; at.epoch == e && at.part < digestset.Parts; at.part++ {
-			if r.backlog >= maxBacklog/16 {
-				return false
-			}
-			r.recordHeld(e, r.sets[e].Part(at.part)...)
-		}
+func (r *Replica) open(t Terms) {
+	if i, known := r.find(t.Epoch); !known && !r.state.Floors.Closed(t.Epoch) {
+		r.state.Open, r.dirty = slices.Insert(r.state.Open, i, t), true
 	}
-	return true
 }
 
-// ticket names the commit that covers everything done so far.
-func (r *Replica) ticket() Ticket {
-	if r.Pending() {
-		return r.taken + 1
-	}
-	return r.taken
-}
-
-func (r *Replica) record(e Epoch, digests ...uint64) {
-	if len(digests) == 0 {
-		return
-	}
-	i := slices.IndexFunc(r.batches, func(b Batch) bool { return b.Epoch == e })
-	if i < 0 {
-		i = len(r.batches)
-		r.batches = append(r.batches, Batch{Epoch: e})
-	}
-	r.batches[i].Digests = append(r.batches[i].Digests, digests...)
-	r.backlog += len(digests)
+func (r *Replica) find(e Epoch) (int, bool) {
+	return slices.BinarySearchFunc(r.state.Open, e, func(t Terms, e Epoch) int { return t.Epoch.compare(e) })
 }
 
 func (r *Replica) set(e Epoch) *digestset.Set {
@@ -241,24 +173,25 @@ func (r *Replica) set(e Epoch) *digestset.Set {
 	return set
 }
 
-func (r *Replica) find(e Epoch) (int, bool) {
-	return slices.BinarySearchFunc(r.state.Open, e, func(t Terms, e Epoch) int { return t.Epoch.compare(e) })
+func (r *Replica) drop(floors Floors) {
+	for e, set := range r.sets {
+		if floors.Closed(e) {
+			r.closed = append(r.closed, set)
+			delete(r.sets, e)
+		}
+	}
+	for e := range r.claims {
+		if floors.Closed(e) {
+			delete(r.claims, e)
+		}
+	}
 }
 
-func (r *Replica) terms(e Epoch) (Terms, bool) {
-	if i, ok := r.find(e); ok {
-		return r.state.Open[i], true
-	}
-	return Terms{}, false
-}
-
-// raise lifts a field of the state to at least v, and reports whether it moved.
-func raise[T ~uint16 | ~uint32 | ~uint64](r *Replica, field *T, v T) bool {
-	if v <= *field {
-		return false
-	}
-	*field, r.dirty = v, true
-	return true
+// TakeClosed hands over the sets of closed epochs. Freeing one takes seconds, which no vote should wait for.
+func (r *Replica) TakeClosed() []*digestset.Set {
+	closed := r.closed
+	r.closed = nil
+	return closed
 }
 
 func (r *Replica) random() uint64 {

@@ -1,47 +1,40 @@
 package core
 
+import (
+	"slices"
+
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
+)
+
 // A Step is what a replica asks of a peer.
 type Step uint8
 
 // The steps of a start, in order. A voting replica goes on with Copy.
 const (
-	// Hello stores the asker's machine, and gets a challenge.
+	// Hello asks whether the peer votes, and gets a challenge.
 	Hello Step = iota
-	// Announce answers the challenge. The peer then stamps votes with the
-	// asker's run, and tells how much there is to copy.
+	// Announce answers the challenge. A peer that grants it puts the asker's
+	// run in its vector, and promises a copy of all that it holds by then.
 	Announce
-	// Copy gets part of the peer's journal.
+	// Copy gets part of what the peer holds.
 	Copy
 	steps
 )
 
-// A Health is what a replica knows of its own disk.
-type Health uint8
-
-// The states of a disk.
-const (
-	// Undiagnosed lasts until a quorum of peers, and the spenders, have said what they saw of the disk.
-	Undiagnosed Health = iota
-	Sound
-	Damaged
-	healths
-)
-
-func (h Health) String() string { return [healths]string{"undiagnosed", "sound", "damaged"}[h] }
-
 // A Request goes from one replica to another.
 type Request struct {
 	// ID is random, and comes back in the reply.
-	ID        uint64
-	Step      Step
-	Run       RunID
+	ID    uint64
+	Step  Step
+	Shape Shape
+	// Life, Machine and Run are the asker's. Number is zero until the run announces itself.
+	Life      uint32
 	Machine   Machine
+	Run       RunID
+	Number    uint32
 	Challenge uint64
-	// Copy asks for the journal between From and Until.
+	// Copy asks for what lies between From and Until.
 	From, Until Position
-	Shape       Shape
-	// Number is zero until the run announces itself.
-	Number RunNumber
 }
 
 // A Reply answers a Request.
@@ -49,13 +42,21 @@ type Reply struct {
 	ID      uint64
 	Run     RunID
 	Machine Machine
-	Health  Health
-	// Granted says that the step was carried out.
-	Granted   bool
-	Challenge uint64
+	// Grants says that the replica takes announcements, and Granted that this step was carried out.
+	Grants, Granted bool
+	Challenge       uint64
+	// Vector is a voter's, outside life 0.
+	Vector lives.Vector
 	// Sizes come with a granted announcement, so that the asker can make room once.
 	Sizes []Size
-	Extract
+	// Facts close any epoch whose digests were left out.
+	Facts Facts
+	// Head is the end of the journal. A granted announcement has in Batches what the journal does not have by there.
+	Head Position
+	// After Copy, Batches holds the open epochs' digests up to Next. Done says that Next has reached the request's Until.
+	Batches []Batch
+	Next    Position
+	Done    bool
 }
 
 // A Size is the number of digests held for an epoch.
@@ -64,50 +65,78 @@ type Size struct {
 	Held  uint32
 }
 
-// An Extract is the part of a reply that comes from the journal.
-type Extract struct {
-	// Facts are as durable when the rest was read, so they close any epoch whose
-	// digests were left out.
-	Facts Facts
-	// Head is after the last commit that holds a digest.
-	Head Position
-	// Batches holds the open epochs' digests up to Next. Done says that Next has
-	// reached the request's Until.
-	Batches []Batch
-	Next    Position
-	Done    bool
+// A promise is a copy that a run has granted.
+type promise struct {
+	// until is the Head that it gave. writer is in the positions of a copy from memory, which hold for this promise only.
+	until  Position
+	writer uint64
 }
 
-// Serve answers a peer of the same shape, whether or not this replica is voting. The caller waits
-// for the ticket and only then has the journal complete the reply, so that Head
-// covers every yes decided before this call.
+// grants reports whether the replica takes announcements.
+func (r *Replica) grants() bool { return r.phase == voting || r.grantsInLifeZero() }
+
+// Serve answers a peer of the same shape. If it has granted a Copy, the caller has
+// the journal complete the reply, or calls Recite if the journal cannot.
 func (r *Replica) Serve(from int, req Request) (*Reply, Ticket) {
+	admitted := r.admit(from, req.Machine)
+	reply := &Reply{ID: req.ID, Run: r.Run(), Machine: r.config.Machine, Grants: r.grants(), Facts: r.state.clone(), Head: r.head}
 	p := &r.peers[from]
-	reply := &Reply{ID: req.ID, Run: r.Run(), Machine: r.config.Machine, Health: r.Health()}
-	if r.admit(from, req.Machine) {
-		raise(r, &r.state.Numbers[from], req.Number)
-		switch req.Step {
-		case Hello:
-			p.challenge = r.random()
-			r.noteStartingPeer()
-			reply.Granted, reply.Challenge = true, p.challenge
-		case Announce:
-			if p.challenge != 0 && req.Challenge == p.challenge {
-				if r.runs[from] != req.Run {
-					// A reply on its way from the run that died could bring a
-					// mark that this run is never told of, and so cannot pass.
-					p.asked = Request{}
-				}
-				p.challenge = 0
-				r.noteRun(from, req.Run)
-				reply.Granted = true
-				for _, t := range r.state.Open {
-					reply.Sizes = append(reply.Sizes, Size{t.Epoch, uint32(r.Held(t.Epoch))})
-				}
-			}
-		case Copy:
-			reply.Granted = true
-		}
+	switch {
+	case !admitted || req.Life != r.state.Life:
+	case req.Step == Hello:
+		p.challenge = r.random()
+		reply.Granted, reply.Challenge = true, p.challenge
+	case req.Step == Copy:
+		reply.Granted = reply.Grants && req.Run == RunID(r.vector[from].ID)
+	case reply.Grants && p.challenge != 0 && req.Challenge == p.challenge:
+		p.challenge = 0
+		r.grant(from, req, reply)
+	}
+	if r.phase == voting && r.state.Life > 0 {
+		reply.Vector = r.vector
 	}
 	return reply, r.ticket()
+}
+
+// grant takes an announcement. Each yes that this run gave before is in the copy, and each later one names the new run.
+func (r *Replica) grant(from int, req Request, reply *Reply) {
+	p, run := &r.peers[from], lives.Run{ID: uint64(req.Run)}
+	if r.state.Life > 0 {
+		if run.Generation, run.Number = req.Machine.Generation, req.Number; run.Compare(r.vector[from]) < 0 {
+			return
+		}
+	} else if run != r.vector[from] {
+		p.asked = Request{} // a grant on its way from the run that has ended would put that run back
+	}
+	r.vector[from], reply.Granted = run, true
+	for _, t := range r.state.Open {
+		if set := r.sets[t.Epoch]; set != nil {
+			reply.Sizes = append(reply.Sizes, Size{t.Epoch, uint32(set.Len())})
+		}
+	}
+	p.promise.writer = r.random()
+	if tail, known := r.unwritten(); known {
+		reply.Batches = tail
+	} else {
+		reply.Head = Position{Writer: p.promise.writer}
+	}
+	p.promise.until = reply.Head
+}
+
+// Recite completes the reply to a granted Copy from memory. That costs a copy of everything, so
+// only a run that was promised one gets it. A voter that merely trails this replica gets nothing.
+func (r *Replica) Recite(from int, req Request, reply *Reply) {
+	reply.Facts.Close(r.state.Floors)
+	reply.Batches, reply.Next, reply.Done = nil, req.From, true
+	promise := r.peers[from].promise
+	switch {
+	case reply.Run != r.Run() || req.Run != RunID(r.vector[from].ID) || !r.grants():
+		reply.Granted = false // something has changed since Serve
+	case promise.writer != 0 && req.Until == promise.until:
+		if req.From.Writer != promise.writer {
+			reply.Next = Position{Writer: promise.writer}
+		}
+		reply.Batches, reply.Done = r.recite(&reply.Next)
+		reply.Batches = slices.DeleteFunc(reply.Batches, func(b Batch) bool { return reply.Facts.Floors.Closed(b.Epoch) })
+	}
 }

@@ -1,7 +1,5 @@
 package core
 
-import "math/bits"
-
 // A Spend asks a replica for its one yes to a digest.
 type Spend struct {
 	Epoch Epoch
@@ -21,11 +19,11 @@ const (
 	Yes
 	Spent
 	Closed
-	// Unknown says that the epoch is not open here yet.
+	// Unknown says that the log has not given the epoch to the replica's life, as far as the replica knows.
 	Unknown
 	// WrongTerms says that the spender has another shard map or digest key, or the log another digest key.
 	WrongTerms
-	// NotVoting says that the replica is starting, or that its disk is behind.
+	// NotVoting says that the replica is starting or stopping.
 	NotVoting
 	// Verdicts is the number of verdicts.
 	Verdicts
@@ -35,27 +33,24 @@ func (v Verdict) String() string {
 	return [Verdicts]string{"silent", "yes", "spent", "closed", "unknown-epoch", "wrong-terms", "not-voting"}[v]
 }
 
-// Runs holds the run that a replica believes each replica to be in, or zero.
-type Runs [MaxReplicas]RunID
-
 // A Ballot is one replica's answer to a list of spends.
 type Ballot struct {
+	Shape Shape
 	// Runs is as it stood when the verdicts were reached.
-	Runs   Runs
-	Voting bool
-	// Mark is the replica's mark after these verdicts, or zero if it does not vote.
-	Mark     Mark
+	Runs     Runs
+	Voting   bool
 	Verdicts []Verdict
-	Shape    Shape
-	// Replacement comes with a mark, which has the rest of the voter's Machine.
+	// Mark is zero unless the replica votes in life 0. Replacement then has the ID of its machine.
+	Mark        Mark
 	Replacement uint32
-	// Number is that of the voter's run, and also comes with a mark.
-	Number RunNumber
 }
+
+// OfLifeZero reports whether the ballot's voter trusts its disk. A spender counts none such once the log has ended life 0.
+func (b *Ballot) OfLifeZero() bool { return b.Mark != 0 }
 
 // Vote decides spends, and overwrites b with the answer.
 func (r *Replica) Vote(spends []Spend, b *Ballot) Ticket {
-	b.Runs, b.Voting, b.Verdicts = r.runs, r.voting, b.Verdicts[:0]
+	*b = Ballot{Shape: r.config.Shape, Runs: r.Runs(), Voting: r.Voting(), Verdicts: b.Verdicts[:0]}
 	var owners []Owner
 	for _, s := range spends {
 		if s.NamesOwner() {
@@ -64,9 +59,8 @@ func (r *Replica) Vote(spends []Spend, b *Ballot) Ticket {
 			b.Verdicts, owners = append(b.Verdicts, r.decide(s, owners)), owners[:0]
 		}
 	}
-	b.Mark, b.Replacement, b.Number, b.Shape = 0, 0, 0, r.config.Shape
-	if r.voting {
-		b.Mark, b.Replacement, b.Number = r.state.Marks[r.config.Index], r.config.Machine.Replacement, r.number
+	if b.Voting && r.state.Life == 0 {
+		b.Mark, b.Replacement = r.state.Marks[r.config.Index], r.config.Machine.Replacement
 	}
 	return r.ticket()
 }
@@ -75,25 +69,21 @@ func (r *Replica) decide(s Spend, owners []Owner) Verdict {
 	if r.state.Floors.Closed(s.Epoch) {
 		return Closed
 	}
-	if !r.voting || r.backlog >= maxBacklog {
+	if r.phase != voting {
 		return NotVoting
 	}
-	terms, open := r.terms(s.Epoch)
+	i, open := r.find(s.Epoch)
 	if !open {
 		return Unknown
 	}
+	terms := r.state.Open[i]
 	check, held := r.heldKeys[terms.DigestKey]
 	logged, bound := r.loggedKeys[terms.DigestKey]
 	if !held || bound && check != logged || s.Seal != terms.Map^check {
 		return WrongTerms
 	}
-	unwritten := r.backlog
 	if s.Epoch.Kind == Tokens && !r.spendOnce(s.Epoch, s.Digest) || s.Epoch.Kind == Quota && !r.spendQuota(s, owners) {
 		return Spent
-	}
-	// A repeated claim stores nothing, and so brings on no commit that would make a higher mark durable.
-	if r.backlog > unwritten {
-		r.state.Marks[r.config.Index]++
 	}
 	return Yes
 }
@@ -123,28 +113,15 @@ func (t *Tally) Add(replica int, v Verdict, runs Runs) {
 	}
 }
 
-// Accepted reports whether a quorum of replicas said yes while each knew the runs of all the others.
-// If one of them then restarts, it copies at least one of the others, and does so after that one's yes.
+// Accepted reports whether a quorum of runs that agree have said yes.
 func (t *Tally) Accepted() bool {
-	// Bit b of partners[a] is set if the yeses of a and b pair up.
-	var partners [MaxReplicas]uint
-	for a := range t.Shape.Replicas() {
-		for b := range t.Shape.Replicas() {
-			paired := t.runs[a][a] == t.runs[b][a] && t.runs[a][b] == t.runs[b][b]
-			if t.verdicts[a] == Yes && t.verdicts[b] == Yes && paired {
-				partners[a] |= 1 << b
-			}
+	var yeses placeSet
+	for i, v := range t.verdicts {
+		if v == Yes {
+			yeses |= 1 << i
 		}
 	}
-	// A pair is among its own common partners. Any further one makes three that all pair up.
-	for a := range t.Shape.Replicas() {
-		for b := range a {
-			if partners[a]&(1<<b) != 0 && bits.OnesCount(partners[a]&partners[b]) >= t.Shape.Quorum() {
-				return true
-			}
-		}
-	}
-	return false
+	return t.Shape.agreeing(yeses, &t.runs) != 0
 }
 
 // Decided reports whether the votes still missing can no longer change Accepted.

@@ -145,25 +145,26 @@ func (s *Set) warm(values []uint64) (sum uint64) {
 	return sum
 }
 
-// Part returns the members whose top bits are i, which is below Parts.
-func (s *Set) Part(i int) (members []uint64) {
+// Part returns some of the members, and the part to ask for next. From part 0 until next is Parts, it gives all
+// that the set had at the first call, though the set may grow meanwhile.
+func (s *Set) Part(i int) (members []uint64, next int) {
 	if i == 0 && s.hasZero {
 		members = append(members, 0)
 	}
 	if s.tables == nil {
-		return members
+		return members, Parts
 	}
 	// In the table's own order they would pile up in any smaller table that they were added to.
 	const stride = 64
 	slots := s.tables[i>>(partBits-s.bits)].slots
 	for first := range stride {
 		for at := first; at < len(slots); at += stride {
-			if v := slots[at]; v != 0 && int(v>>(64-partBits)) == i {
+			if v := slots[at]; v != 0 {
 				members = append(members, v)
 			}
 		}
 	}
-	return members
+	return members, i + 1<<(partBits-s.bits)
 }
 
 // Reserve makes room for n members in all.

@@ -76,8 +76,10 @@ func TestManyAtOnceAreNewOnceAndCanBeListed(t *testing.T) {
 		first := s.AddAll(values[:n/3])
 		added := append(first, s.AddAll(append(values, values...))...)
 		var listed []uint64
-		for i := range Parts {
-			listed = append(listed, s.Part(i)...)
+		for i := 0; i < Parts; {
+			var part []uint64
+			part, i = s.Part(i)
+			listed = append(listed, part...)
 		}
 		slices.Sort(values)
 		slices.Sort(added)

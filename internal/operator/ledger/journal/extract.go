@@ -7,24 +7,21 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
 
-// Complete adds what is durable to the reply to a peer. Its only error is ErrMending.
-func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
+// Complete adds digests to the reply that has granted a peer's Copy. It returns false if the request's end is not
+// in this journal. After an error, part of the journal has gone bad.
+func (j *Journal) Complete(req core.Request, reply *core.Reply) (held bool, _ error) {
 	j.removing.RLock()
 	defer j.removing.RUnlock()
 	j.mu.Lock()
 	from, end := j.resume(req.From)
-	reply.Extract = core.Extract{Facts: j.state.Facts, Head: j.head}
-	last := j.last().Segment
-	// A repair has moved what the peer was promised, and the peer must copy on to where that is now.
-	if req.Until.Before(j.mended) {
-		req.Until = j.mended
-	}
+	reply.Facts.Close(j.state.Floors)
+	last, held := j.last().Segment, req.Until.Writer == j.writer
 	j.mu.Unlock()
-	if req.Step != core.Copy || !reply.Granted {
-		return nil
+	if !held {
+		return false, nil
 	}
-
-	if req.Until.Segment == from.Segment && req.Until.Run == from.Run {
+	reply.Batches = nil
+	if req.Until.Segment == from.Segment && req.Until.Writer == from.Writer {
 		end = min(end, req.Until.Offset)
 	}
 	if from.Segment <= req.Until.Segment && from.Offset < end {
@@ -34,20 +31,41 @@ func (j *Journal) Complete(req core.Request, reply *core.Reply) error {
 			data, err = j.read(from.Segment, offset, size, nil)
 		}
 		if err != nil {
-			return j.found(from.Segment, err)
+			return false, err
 		}
 		offset, err = openBatches(data, from.Segment, offset, reply.Facts.Floors, func(b core.Batch) {
 			reply.Batches = merge(reply.Batches, b, len(data)/8)
 		})
 		if err != nil {
-			return j.found(from.Segment, err)
+			return false, err
 		}
 		from.Offset = uint32(offset)
 	}
 	reply.Next = from
 	reply.Done = from.Segment > req.Until.Segment ||
 		from.Offset >= end && (from.Segment == req.Until.Segment || from.Segment == last)
-	return nil
+	return true, nil
+}
+
+// Scrub reads from the disk itself the next segment, in turn, and returns its size. After an error, that segment has gone bad.
+func (j *Journal) Scrub() (int, error) {
+	j.removing.RLock()
+	defer j.removing.RUnlock()
+	j.mu.Lock()
+	i := max(0, slices.IndexFunc(j.segments, func(s segment) bool { return s.end.Segment > j.scrubbed }))
+	end := j.segments[i].end
+	j.scrubbed = end.Segment
+	full := end != j.last()
+	j.mu.Unlock()
+
+	// The segment in use stays cached, or the next commit would have to read before it writes.
+	if full {
+		if err := j.config.Disk.Uncache(end.Segment); err != nil {
+			return 0, err
+		}
+	}
+	_, err := j.readBatches(end, nil, core.Floors{}, func(core.Batch) {})
+	return int(end.Offset), err
 }
 
 // merge copies b into the batch of its epoch. The first batch is likely the largest, so it gets room for most digests.
@@ -65,11 +83,11 @@ func merge(batches []core.Batch, b core.Batch, most int) []core.Batch {
 }
 
 // resume returns where a peer that holds a history up to p should go on, and the
-// end of that segment. The peer's history and ours are the same as far as p's run
-// goes in both. If we have lost that run, the peer starts again.
+// end of that segment. The peer's history and ours are the same as far as p's writer
+// goes in both. If we have lost that writer's segments, the peer starts again.
 func (j *Journal) resume(p core.Position) (from core.Position, end uint32) {
 	i := len(j.segments) - 1
-	for i >= 0 && (j.segments[i].end.Run != p.Run || j.segments[i].end.Segment > p.Segment) {
+	for i >= 0 && (j.segments[i].end.Writer != p.Writer || j.segments[i].end.Segment > p.Segment) {
 		i--
 	}
 	if i >= 0 {
@@ -82,7 +100,7 @@ func (j *Journal) resume(p core.Position) (from core.Position, end uint32) {
 		}
 	}
 	s := j.segments[i+1].end
-	return core.Position{Run: s.Run, Segment: s.Segment}, s.Offset
+	return core.Position{Writer: s.Writer, Segment: s.Segment}, s.Offset
 }
 
 // read returns bytes that are known to be there.

@@ -35,10 +35,10 @@ var (
 // A header comes before the commit in a segment's first frame.
 type header struct {
 	// shape gives the format's version: 1 for a shard of three, and 2 for one of five.
-	shape core.Shape
-	shard uint16
-	index uint8
-	run   core.RunID
+	shape  core.Shape
+	shard  uint16
+	index  uint8
+	writer uint64
 	// first is the oldest segment that is still needed.
 	first uint64
 	// previous is the end of the segment before.
@@ -54,8 +54,8 @@ func encodeFrame(buf []byte, segment uint64, offset int, h header, c core.Commit
 	b := order.AppendUint64(buf[:0], 0)
 	if offset == 0 {
 		b = append(order.AppendUint16(append(append(b, magic...), 1+byte(h.shape)), h.shard), h.index)
-		b = order.AppendUint64(order.AppendUint64(b, uint64(h.run)), h.first)
-		b = order.AppendUint32(order.AppendUint64(b, uint64(h.previous.Run)), h.previous.Offset)
+		b = order.AppendUint64(order.AppendUint64(b, h.writer), h.first)
+		b = order.AppendUint32(order.AppendUint64(b, h.previous.Writer), h.previous.Offset)
 	}
 	b = c.Append(b)
 	length := uint32(len(b) - frameHead)
@@ -96,8 +96,8 @@ func decodeFrame(data []byte, segment uint64, offset int, c *core.Commit) (h hea
 		}
 		h.previous.Segment = segment - 1
 		if !s.Skip(len(magic)+1) || !s.ReadUint16(&h.shard) || !s.ReadUint8(&h.index) ||
-			!s.ReadUint64((*uint64)(&h.run)) || !s.ReadUint64(&h.first) || h.first > segment ||
-			!s.ReadUint64((*uint64)(&h.previous.Run)) || !s.ReadUint32(&h.previous.Offset) {
+			!s.ReadUint64(&h.writer) || !s.ReadUint64(&h.first) || h.first > segment ||
+			!s.ReadUint64(&h.previous.Writer) || !s.ReadUint32(&h.previous.Offset) {
 			return h, 0, fmt.Errorf("segment %d has a malformed header", segment)
 		}
 	}

@@ -1,9 +1,10 @@
 // Package journal is a ledger replica's disk: a series of segment files that hold
 // checksummed commits. A segment is filled with zeros ahead of use, so a commit
-// is one overwrite and one data sync. Each run starts a new segment.
+// is one overwrite and one data sync. Each process starts a new segment.
 package journal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,11 +25,10 @@ type Config struct {
 	SegmentSize, ExtractSize int
 }
 
-// A Journal is open for one run. One goroutine may Append, one Tidy and one Scrub, while
+// A Journal is open for one process. One goroutine may Append, one Tidy and one Scrub, while
 // any number Complete.
 type Journal struct {
 	config Config
-	run    core.RunID
 
 	// These belong to Append.
 	file File
@@ -39,20 +39,19 @@ type Journal struct {
 	removing sync.RWMutex
 
 	mu sync.Mutex
+	// writer is in the header of each segment that this journal begins.
+	writer uint64
 	// segments has no gaps, and with state and head it says what is durable.
 	segments []segment
 	state    core.State
 	head     core.Position
 	spare    File
 	garbage  []uint64
-	mending  mending
-	// mended is where the last repair had written every digest again.
-	mended core.Position
 	// scrubbed is the segment that Scrub read last.
 	scrubbed uint64
 }
 
-// last returns the end of the newest segment. The caller holds j.mu.
+// last returns the end of the newest segment. The caller holds j.mu, or is Append.
 func (j *Journal) last() core.Position { return j.segments[len(j.segments)-1].end }
 
 type segment struct {
@@ -63,7 +62,8 @@ type segment struct {
 
 func (s *segment) note(batches []core.Batch) {
 	for _, b := range batches {
-		s.needs[b.Epoch.Kind] = max(s.needs[b.Epoch.Kind], b.Epoch.Number+1)
+		need := &s.needs[b.Epoch.Kind.Series()]
+		*need = max(*need, b.Epoch.Number+1)
 	}
 }
 
@@ -76,22 +76,7 @@ func (s *segment) dead(floors core.Floors) bool {
 	return true
 }
 
-// Create makes the journal of a replica of a new shard. It is the only way to an
-// empty journal that does not count as damaged.
-func Create(config Config) error {
-	numbers, err := config.Disk.List()
-	if err != nil {
-		return err
-	}
-	if len(numbers) > 0 {
-		return errors.New("a ledger journal exists already")
-	}
-	config.SegmentSize = 0
-	j := &Journal{config: config, run: 1}
-	return errors.Join(j.begin(1), j.Close())
-}
-
-// begin starts the run's first segment.
+// begin starts the process's first segment.
 func (j *Journal) begin(number uint64) (err error) {
 	j.state.Shape = j.config.Shape
 	if j.spare, err = j.config.Disk.Allocate(number, j.config.SegmentSize); err != nil {
@@ -104,67 +89,67 @@ func (j *Journal) begin(number uint64) (err error) {
 	return nil
 }
 
-// Append makes c durable. After an error nobody knows what the disk holds: the
-// journal takes no more, and the process must stop.
-func (j *Journal) Append(c core.Commit) error {
-	if j.err == nil {
-		j.err = j.append(j.segments[len(j.segments)-1].end.Segment+1, c)
+var errNoSpare = errors.New("the ledger journal has no room for a new segment")
+
+// Append makes c durable, and returns the end of the last commit that has digests. After an error
+// nobody knows what the disk holds, so the journal takes only a commit that begins it anew.
+func (j *Journal) Append(c core.Commit) (core.Position, error) {
+	if j.err == nil || c.Writer != 0 {
+		j.err = j.append(j.last().Segment+1, c)
 	}
-	return j.err
+	return j.head, j.err
 }
 
 // append writes c to the last segment, or begins segment next with it.
 func (j *Journal) append(next uint64, c core.Commit) error {
-	state := j.state
+	state, anew := j.state, c.Writer != 0
 	if c.State != nil {
 		state = *c.State
 	}
-	state.Marks[j.config.Index] = c.Mark
-	h := header{shape: j.config.Shape, shard: j.config.Shard, index: uint8(j.config.Index), run: j.run}
+	h := header{shape: j.config.Shape, shard: j.config.Shard, index: uint8(j.config.Index), writer: cmp.Or(c.Writer, j.writer)}
 	var last segment
 	if n := len(j.segments); n > 0 {
 		last = j.segments[n-1]
 	}
 	j.mu.Lock()
-	spare, repair := j.spare, j.mending
+	spare := j.spare
 	j.mu.Unlock()
+	if anew && spare == nil {
+		return errNoSpare
+	}
 	dead, worthDropping := 0, false
 	for _, s := range j.segments {
-		rewritten := repair.stage == dropping && s.end.Segment <= repair.suspect
-		if !rewritten && !s.dead(state.Floors) {
+		if !anew && !s.dead(state.Floors) {
 			break
 		}
 		dead++
-		worthDropping = worthDropping || rewritten || s.needs != core.Floors{}
+		worthDropping = worthDropping || s.needs != core.Floors{}
 	}
-	suspect := last.end.Segment <= repair.suspect
 
 	// Without a spare the segment just grows, which is slower but never waits.
 	// A header is the only place that names the first segment needed, so
 	// dropping segments takes a new one too.
 	full := int(last.end.Offset) >= j.config.SegmentSize-j.config.SegmentSize/64
-	roll := spare != nil && (j.file == nil || full || worthDropping || suspect)
+	roll := spare != nil && (j.file == nil || full || worthDropping || anew)
 	file := j.file
 	if roll {
 		h.first, h.previous = next-uint64(len(j.segments)-dead), last.end
-		file, last, c.State = spare, segment{end: core.Position{Run: j.run, Segment: next}}, &state
+		file, last, c.State = spare, segment{end: core.Position{Writer: h.writer, Segment: next}}, &state
 	}
 	j.buf = encodeFrame(j.buf, last.end.Segment, int(last.end.Offset), h, c)
-	if _, err := file.WriteAt(j.buf, int64(last.end.Offset)); err != nil {
-		return fmt.Errorf("writing the ledger journal: %w", err)
-	}
-	// The commit point. A crash before it leaves all, part or none of a frame
-	// that nobody was told of, and Open keeps it or drops it whole.
-	if err := file.Sync(); err != nil {
-		return fmt.Errorf("syncing the ledger journal: %w", err)
+	if err := writeFrame(file, j.buf, last.end.Offset); err != nil {
+		if roll {
+			j.discardSpare()
+		}
+		return err
 	}
 	last.end.Offset += uint32(len(j.buf))
 	last.note(c.Batches)
 
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.state = state
-	if len(c.Batches) > 0 {
+	j.state, j.writer = state, h.writer
+	if len(c.Batches) > 0 || anew {
 		j.head = last.end
 	}
 	if !roll {
@@ -178,9 +163,29 @@ func (j *Journal) append(next uint64, c core.Commit) error {
 	old := j.file
 	j.file, j.spare = spare, nil
 	if old != nil {
-		return old.Close()
+		_ = old.Close() // whatever of it is still needed has been synced
 	}
 	return nil
+}
+
+// writeFrame is the commit point. A crash before its end leaves all, part or none of the frame, and Open keeps it or drops it whole.
+func writeFrame(file File, frame []byte, offset uint32) error {
+	if _, err := file.WriteAt(frame, int64(offset)); err != nil {
+		return fmt.Errorf("writing the ledger journal: %w", err)
+	}
+	if err := file.Sync(); err != nil {
+		return fmt.Errorf("syncing the ledger journal: %w", err)
+	}
+	return nil
+}
+
+// discardSpare has Tidy make the next segment again, since a failed write may have left anything in it.
+func (j *Journal) discardSpare() {
+	j.mu.Lock()
+	spare := j.spare
+	j.spare = nil
+	j.mu.Unlock()
+	_ = spare.Close() // nothing in it is needed
 }
 
 // Tidy does the slow work that commits should not wait for: it removes segments

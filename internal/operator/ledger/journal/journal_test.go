@@ -23,11 +23,11 @@ var (
 	day       = core.Epoch{Kind: core.Quota, Number: 20823}
 	sample    = core.State{
 		Facts: core.Facts{
-			Floors: core.Floors{5, 20823}, VoidBelow: 3,
+			Floors:   core.Floors{5, 20823},
 			Machines: [core.MaxReplicas]core.Machine{2: {Generation: 2}}, Marks: [core.MaxReplicas]core.Mark{11, 0, 13},
 			Open: []core.Terms{{Epoch: five, Map: 55}, {Epoch: six, DigestKey: 1, Map: 66}, {Epoch: day, Map: 77}},
 		},
-		Copied: [core.MaxReplicas]core.Position{{Run: 21, Segment: 4, Offset: 900}, {}, {Run: 23, Segment: 9}},
+		Copied: [core.MaxReplicas]core.Position{{Writer: 21, Segment: 4, Offset: 900}, {}, {Writer: 23, Segment: 9}},
 	}
 )
 
@@ -37,7 +37,7 @@ func configOf(dir string) Config {
 
 func open(t testing.TB, dir string) (*Journal, *core.Replica, string) {
 	t.Helper()
-	r := core.New(core.Config{Index: 1, Rand: rand.Reader})
+	r := core.New(core.Config{Index: 1, Chunk: 64, Rand: rand.Reader})
 	j, why, err := Open(configOf(dir), r)
 	if err != nil {
 		t.Fatal(err)
@@ -53,6 +53,11 @@ func must(t testing.TB, err error) {
 	}
 }
 
+func add(j *Journal, c core.Commit) error {
+	_, err := j.Append(c)
+	return err
+}
+
 func commit(e core.Epoch, first, n int) core.Commit {
 	b := core.Batch{Epoch: e}
 	for i := range n {
@@ -63,15 +68,14 @@ func commit(e core.Epoch, first, n int) core.Commit {
 
 // writeSample writes 300 digests of epoch five, 10 of the day and 200 of six.
 func writeSample(t testing.TB, dir string) *Journal {
-	must(t, Create(configOf(dir)))
 	j, _, _ := open(t, dir)
-	must(t, j.Append(core.Commit{State: &sample}))
+	must(t, add(j, core.Commit{State: &sample}))
 	for i := range 30 {
-		must(t, j.Append(commit(five, 10*i, 10)))
+		must(t, add(j, commit(five, 10*i, 10)))
 		must(t, j.Tidy())
 	}
-	must(t, j.Append(commit(day, 300, 10)))
-	must(t, j.Append(commit(six, 310, 200)))
+	must(t, add(j, commit(day, 300, 10)))
+	must(t, add(j, commit(six, 310, 200)))
 	return j
 }
 
@@ -105,7 +109,7 @@ func TestVersion1StaysReadable(t *testing.T) {
 
 func TestVersion2StaysReadable(t *testing.T) {
 	want := sample
-	want.Shape, want.Machines[4].Generation, want.Marks[3], want.Copied[4] = core.Five, 4, 14, core.Position{Run: 25, Segment: 2, Offset: 77}
+	want.Shape, want.Machines[4].Generation, want.Marks[3], want.Copied[4] = core.Five, 4, 14, core.Position{Writer: 25, Segment: 2, Offset: 77}
 	openAs := func(dir string, shape core.Shape) (*Journal, *core.Replica, error) {
 		config, r := configOf(dir), core.New(core.Config{Shape: shape, Index: 1, Rand: rand.Reader})
 		config.Shape = shape
@@ -115,7 +119,7 @@ func TestVersion2StaysReadable(t *testing.T) {
 	fresh, stored := cmp.Or(*write, t.TempDir()), t.TempDir()
 	j, _, err := openAs(fresh, core.Five)
 	must(t, err)
-	must(t, errors.Join(j.Append(core.Commit{State: &want}), j.Append(commit(five, 0, 20)), j.Close()))
+	must(t, errors.Join(add(j, core.Commit{State: &want}), add(j, commit(five, 0, 20)), j.Close()))
 	must(t, os.CopyFS(stored, os.DirFS("testdata/v2")))
 	want.Marks[1] = 20
 	for _, dir := range []string{stored, fresh} {
@@ -213,9 +217,6 @@ func TestDamageIsRememberedAndTrustsNoCopy(t *testing.T) {
 
 func TestForeignFoldersAreLeftAlone(t *testing.T) {
 	dir := copyOfFixture(t)
-	if err := Create(configOf(dir)); err == nil {
-		t.Error("created a journal over another")
-	}
 	other := configOf(dir)
 	other.Shard++
 	if _, _, err := Open(other, core.New(core.Config{Rand: rand.Reader})); err == nil || !strings.Contains(err.Error(), "shard 7") {
@@ -237,9 +238,9 @@ func TestClosedEpochsLeaveTheDisk(t *testing.T) {
 	closed := sample
 	closed.Floors[core.Tokens], closed.Open = 6, sample.Open[1:]
 	must(t, j.Tidy())
-	must(t, j.Append(core.Commit{State: &closed}))
+	must(t, add(j, core.Commit{State: &closed}))
 	must(t, j.Tidy())
-	if left, _ := filepath.Glob(filepath.Join(dir, "00000000000[12].*")); len(left) > 0 {
+	if left, _ := filepath.Glob(filepath.Join(dir, "000000000001.*")); len(left) > 0 {
 		t.Errorf("still there: %v", left)
 	}
 	if _, r, why := open(t, dir); why != "" || r.Held(five) != 0 || r.Held(six) != 200 || r.Held(day) != 10 {
@@ -252,7 +253,7 @@ func TestACopyIsIncrementalAndChecked(t *testing.T) {
 	j := writeSample(t, dir)
 	copyFrom := func(from core.Position) (n int, next core.Position, err error) {
 		for reply := (core.Reply{Granted: true}); !reply.Done && err == nil; from = reply.Next {
-			err = j.Complete(core.Request{Step: core.Copy, From: from, Until: j.head}, &reply)
+			_, err = j.Complete(core.Request{Step: core.Copy, From: from, Until: j.head}, &reply)
 			for _, b := range reply.Batches {
 				n += len(b.Digests)
 			}
@@ -264,11 +265,11 @@ func TestACopyIsIncrementalAndChecked(t *testing.T) {
 		t.Fatalf("copied %d: %v", n, err)
 	}
 	j, _, _ = open(t, dir)
-	must(t, j.Append(commit(six, 510, 3)))
+	must(t, add(j, commit(six, 510, 3)))
 	if n, _, err := copyFrom(at); n != 3 || err != nil {
 		t.Errorf("after a restart, copied %d: %v", n, err)
 	}
-	at.Run++
+	at.Writer++
 	if n, _, err := copyFrom(at); n != 513 || err != nil {
 		t.Errorf("from another history, copied %d: %v", n, err)
 	}
@@ -277,7 +278,7 @@ func TestACopyIsIncrementalAndChecked(t *testing.T) {
 	must(t, err)
 	data[700] ^= 1
 	must(t, os.WriteFile(Dir(dir).path(2), data, 0o600))
-	if _, _, err := copyFrom(core.Position{}); !errors.Is(err, ErrMending) {
+	if _, _, err := copyFrom(core.Position{}); err == nil {
 		t.Error("a corrupt record was served")
 	}
 }
@@ -301,19 +302,15 @@ func TestScrubbingFindsAndMendsDamageAnywhere(t *testing.T) {
 				continue
 			}
 			must(t, harm(Dir(dir).path(segment)))
+			var found error
 			for range j.segments {
-				j.Scrub()
+				_, err := j.Scrub()
+				found = cmp.Or(found, err)
 			}
-			if !j.Mending() {
+			if found == nil {
 				t.Fatalf("segment %d was %s, and scrubbing found nothing", segment, name)
 			}
-			for synced := core.Ticket(0); j.Mending(); {
-				must(t, j.Tidy())
-				j.Mend(r, synced)
-				var c core.Commit
-				c, synced = r.Take()
-				must(t, j.Append(c))
-			}
+			rewrite(t, j, r)
 			if _, r, why := open(t, dir); why != "" || [3]int{r.Held(five), r.Held(day), r.Held(six)} != [3]int{300, 10, 200} {
 				t.Errorf("segment %d was %s and mended: damage %q, and it holds %d of epoch five", segment, name, why, r.Held(five))
 			}
@@ -321,16 +318,28 @@ func TestScrubbingFindsAndMendsDamageAnywhere(t *testing.T) {
 	}
 }
 
-func TestAFailedWriteIsFinal(t *testing.T) {
-	j := writeSample(t, t.TempDir())
-	must(t, j.Append(commit(six, 599, 1))) // begins the spare
+func rewrite(t *testing.T, j *Journal, r *core.Replica) {
+	for r.LoseJournal(); r.Pending(); {
+		must(t, j.Tidy())
+		c, _ := r.Take()
+		must(t, add(j, c))
+	}
+}
+
+func TestAfterAFailedWriteTheJournalOnlyBeginsAnew(t *testing.T) {
+	dir := copyOfFixture(t)
+	j, r, _ := open(t, dir)
 	file := j.file
 	j.file, _ = os.Open(os.DevNull) // cannot be written
-	first := j.Append(commit(six, 600, 1))
+	first := add(j, commit(six, 600, 1))
 	j.file.Close()
 	j.file = file
-	if second := j.Append(commit(six, 601, 1)); first == nil || second == nil {
+	if second := add(j, commit(six, 601, 1)); first == nil || second == nil {
 		t.Errorf("got %v, then %v", first, second)
+	}
+	rewrite(t, j, r)
+	if _, r, why := open(t, dir); why != "" || r.State().Damaged || r.Held(five) != 300 {
+		t.Errorf("damage %q, and it holds %d", why, r.Held(five))
 	}
 }
 
@@ -361,7 +370,7 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	j, _ := load()
 	for n := 0; n < digests; n += 32 {
-		must(b, errors.Join(j.Tidy(), j.Append(commit(five, n, 32))))
+		must(b, errors.Join(j.Tidy(), add(j, commit(five, n, 32))))
 	}
 	must(b, j.Close())
 	for b.Loop() {

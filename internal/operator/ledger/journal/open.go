@@ -19,12 +19,12 @@ type damage string
 
 func (d damage) Error() string { return string(d) }
 
-// Open loads the disk into a new replica, starts it, and begins its run's segment.
+// Open loads the disk into a new replica, starts it, and begins a segment of its own.
 //
 // A disk that is empty or corrupt is not an error. The replica then starts with
 // no digests, marked as damaged, and the string says why.
 func Open(config Config, r *core.Replica) (*Journal, string, error) {
-	j := &Journal{config: config, run: r.Run()}
+	j := &Journal{config: config, writer: uint64(r.Run())}
 	numbers, err := config.Disk.List()
 	if err != nil {
 		return nil, "", err
@@ -48,7 +48,7 @@ func Open(config Config, r *core.Replica) (*Journal, string, error) {
 	if err := j.begin(next); err != nil {
 		return nil, "", errors.Join(err, j.Close())
 	}
-	r.Start(j.state)
+	r.Start(j.state, j.head)
 	return j, string(why), nil
 }
 
@@ -130,9 +130,11 @@ func (j *Journal) examine(number uint64, data []byte) reading {
 		if c.State != nil {
 			r.state = *c.State
 		}
-		r.state.Marks[j.config.Index] = c.Mark
+		if r.state.Life == 0 {
+			r.state.Marks[j.config.Index] = c.Mark
+		}
 	})
-	r.end = core.Position{Run: r.header.run, Segment: number, Offset: uint32(end)}
+	r.end = core.Position{Writer: r.header.writer, Segment: number, Offset: uint32(end)}
 	r.unfinished = unfinished(data, number, end)
 	return r
 }
@@ -159,16 +161,23 @@ func inParallel(n int, read func(i int, buf []byte) []byte) {
 func (j *Journal) load(numbers []uint64, counts map[core.Epoch]int, r *core.Replica) (uint64, error) {
 	loaders := map[core.Epoch]*digestset.Loader{}
 	for e, n := range counts {
-		if !j.state.Floors.Closed(e) {
+		if !j.state.Floors.Closed(e) && e.Kind != core.Claims {
 			loaders[e] = digestset.NewLoader(n)
 		}
 	}
+	var claims sync.Mutex
 	errs := make([]error, len(j.segments))
 	inParallel(len(j.segments), func(i int, buf []byte) []byte {
 		var batches []core.Batch
 		buf, errs[i] = j.readBatches(j.segments[i].end, buf, j.state.Floors, func(b core.Batch) { batches = merge(batches, b, int(j.segments[i].end.Offset)/8) })
 		for _, b := range batches {
-			loaders[b.Epoch].Add(b.Digests)
+			if b.Epoch.Kind != core.Claims {
+				loaders[b.Epoch].Add(b.Digests)
+				continue
+			}
+			claims.Lock()
+			r.LoadClaims(b)
+			claims.Unlock()
 		}
 		return buf
 	})
@@ -188,7 +197,7 @@ func (j *Journal) load(numbers []uint64, counts map[core.Epoch]int, r *core.Repl
 			}
 		}
 	}
-	// The last run may have died between a write and its sync.
+	// The last process may have died between a write and its sync.
 	return last.Segment + 1, j.config.Disk.Seal(last.Segment, int(last.Offset))
 }
 

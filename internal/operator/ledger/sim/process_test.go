@@ -1,355 +1,292 @@
 package sim
 
 import (
-	"errors"
+	"fmt"
+	"slices"
+	"time"
 
+	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/operator/ledger/journal"
 )
 
-// A machine is a disk, and the process that runs on it if there is one.
-type machine struct {
-	w           *world
-	index       int
-	generation  uint16
-	replacement uint32
-	disk        *disk
-	process     *process
-	retired     bool
-
-	// marks are the highest that are durable here.
-	marks     [core.MaxReplicas]core.Mark
-	snapshots []snapshot
-	// damage is nil unless the disk has lost something and not yet made up for it.
-	damage *damage
-	// rotten says that the disk has gone bad under the running process. That is no damage unless the process ends.
-	rotten, everRotten bool
+// A place is one replica of the shard. Any number of processes may run in it.
+type place struct {
+	index int
+	// machine and disk are those of the latest process. snapshots has earlier states of any disk of the place.
+	machine   core.Machine
+	disk      *disk
+	snapshots []*disk
+	// cut has the places that this one cannot reach. cutFromLog is the same for the log.
+	cut        uint8
+	cutFromLog bool
+	// wrong says, in life 0, that the disk has lost something which the replica has yet to copy and write.
+	wrong bool
 }
 
-// A process does what package ledger does around a replica, one step an event.
+// A process is the server around one core.Replica, as package ledger has it.
 type process struct {
-	*machine
+	*world
+	*place
+	number  int
+	own     *disk
 	replica *core.Replica
 	journal *journal.Journal
+	// side is the part of the network that it is in. Processes of two sides cannot reach each other, but spenders reach all.
+	side        int
+	ended       bool
+	pausedUntil time.Duration
+	// slowUntil is when the disk next finishes a write.
+	slowUntil time.Duration
+	// writeTime is the longest that a write takes after that.
+	writeTime time.Duration
 
-	// greeted says that the spenders have shown their marks, which they do before they spend.
-	greeted bool
-
-	committing bool
-	synced     core.Ticket
-	held       []held
-	// turn counts each peer's requests, so that only the newest one's timer acts.
-	turn [core.MaxReplicas]int
+	state founding.State
+	run   core.RunID
+	// writing says that a commit is due or under way. finish ends one that is under way.
+	writing bool
+	finish  func()
+	synced  core.Ticket
+	// held has the messages that wait for a commit.
+	held []heldMessage
+	// asking counts the requests to each peer, so that only the last one's reply or time-out leads to the next.
+	asking [core.MaxReplicas]int
 }
 
-// A held message waits for its commit.
-type held struct {
-	ticket  core.Ticket
-	release func()
+type heldMessage struct {
+	ticket core.Ticket
+	leave  func()
 }
 
-func (w *world) newMachine(index int, generation uint16) *machine {
-	m := &machine{w: w, index: index, generation: generation, disk: newDisk(w.Rand)}
-	if generation > 0 && (!w.lastRelease || w.machines[index].generation > 0) {
-		w.replacements++
-		m.replacement = w.replacements
-	}
-	return m
-}
+func (p *process) String() string { return fmt.Sprintf("%c%d", 'A'+p.index, p.number) }
 
-func (m *machine) journalConfig() journal.Config {
-	return journal.Config{Disk: m.disk, Shape: m.w.shape, Index: m.index, SegmentSize: m.w.weather.segmentSize, ExtractSize: m.w.weather.extractSize}
-}
-
-func (m *machine) create() { m.w.must(journal.Create(m.journalConfig())) }
-
-func (m *machine) start() {
-	if m.process != nil || m.retired {
-		return
-	}
-	w := m.w
+// start runs a new process on a disk that no other uses.
+func (w *world) start(at *place, d *disk) *process {
 	w.starts++
-	p := &process{machine: m, replica: core.New(core.Config{Shape: w.shape, Index: m.index, Machine: core.Machine{Generation: m.generation, Replacement: m.replacement}, Lag: 8, Rand: w.source})}
-	p.replica.HoldKeys(map[uint16]uint64{0: w.key})
-	m.process = p
-	var why string
+	p := &process{world: w, place: at, number: w.starts, own: d, writeTime: 5 * ms}
+	at.disk, d.fuse = d, 0
+	p.replica = core.New(core.Config{Shape: w.shape, Index: at.index, Machine: at.machine, Lag: w.lag, Chunk: w.chunk, Rand: w.bytes})
 	var err error
-	if p.journal, why, err = journal.Open(m.journalConfig(), p.replica); !p.survives(err) {
+	if p.journal, _, err = journal.Open(w.journalConfig(at, d), p.replica); err != nil {
+		w.fail("%s cannot open its journal: %v", p, err)
+		return p
+	}
+	p.replica.HoldKeys(map[uint16]uint64{0: 0})
+	w.tell("%s starts in life %d with seal %v", p, p.replica.Life(), p.replica.State().Seal)
+	w.processes = append(w.processes, p)
+	for peer := range w.places {
+		if peer != at.index {
+			w.after(w.upTo(20*ms), p.doing(func() { p.ask(peer) }))
+		}
+	}
+	w.after(w.upTo(100*ms), p.doing(p.follow))
+	w.after(w.upTo(100*ms), p.doing(p.keepReporting))
+	return p
+}
+
+func (w *world) journalConfig(at *place, d *disk) journal.Config {
+	return journal.Config{Disk: d, Shape: w.shape, Index: at.index, SegmentSize: w.segmentSize, ExtractSize: w.segmentSize / 2}
+}
+
+func (p *process) paused() bool { return p.now < p.pausedUntil }
+
+// doing returns a step of the process. It waits out a pause, and is dropped if the process has ended.
+func (p *process) doing(step func()) func() {
+	return func() {
+		switch {
+		case p.ended:
+		case p.paused():
+			p.after(p.pausedUntil-p.now, p.doing(step))
+		default:
+			step()
+			p.react()
+		}
+	}
+}
+
+// react does what the server does after each step of its replica.
+func (p *process) react() {
+	if p.ended {
 		return
 	}
-	w.story("%d: replica %d, generation %d, starts run %x %s", w.now, m.index, m.generation, p.replica.Run()>>48, why)
-	if why != "" && m.damage == nil {
-		w.fail("false alarm: replica %d: %s", m.index, why)
+	if p.replica.Displaced() {
+		p.tell("%s is displaced", p)
+		p.stop()
+		p.displaced(p)
+		return
 	}
-	for peer := range w.machines {
-		if peer != m.index {
-			p.ask(peer)
+	if state, run := p.replica.Doing(), p.replica.Run(); state != p.state || run != p.run {
+		p.tell("%s is %s in life %d, with runs %.2x", p, state, p.replica.Life(), short(p.replica.Runs()))
+		if p.state, p.run = state, run; state == founding.Voting {
+			p.after(p.upTo(pick(p.world, ms, second)), func() { p.replayAll(p) })
 		}
+		p.report()
 	}
-	// Spenders may be long in coming.
-	p.after(1+w.IntN(pick(w, 3, 3, 60, 300)), func() {
-		p.show(w.seen)
-		p.replica.Vouch()
-		p.commit()
-	})
-	p.chores()
-}
-
-// graceTicks outlasts the time between a spender's reaching one replica and the next.
-const graceTicks = 10
-
-func (p *process) show(seen [core.MaxReplicas]core.Sighting) {
-	p.showAs(core.ShowingTo(p.w.shape, p.index, seen))
-}
-
-func (p *process) showAs(showing core.Showing) {
-	p.greeted = true
-	if p.replica.Show(showing) {
-		p.w.story("%d: replica %d is recalled", p.w.now, p.index)
-		p.after(graceTicks, p.replica.Rejoin)
-	}
-	p.commit()
-}
-
-// kill ends the process and keeps its unsynced writes. It is restarted later.
-func (m *machine) kill() {
-	if m.rotten {
-		m.rotten = false
-		m.w.rotBecomesDamage(m)
-	}
-	if m.process != nil {
-		m.process.replica.Close()
-		m.process = nil
-		m.w.after(1+m.w.IntN(m.w.weather.downTime), m.start)
-	}
-}
-
-func (m *machine) retire() {
-	if m != nil {
-		m.retired = true
-		m.kill()
-	}
-}
-
-// survives stops the process at a disk's failure.
-func (p *process) survives(err error) bool {
-	if err == nil {
-		return true
-	}
-	if !errors.Is(err, errDisk) {
-		p.w.must(err)
-	}
-	p.w.story("%d: replica %d stops: %v", p.w.now, p.index, err)
-	p.kill()
-	if p.w.chance(0.5) {
-		p.disk = p.disk.afterPowerLoss()
-	}
-	return false
-}
-
-// current reports whether spenders have a link to this process.
-func (p *process) current() bool { return p.w.machines[p.index].process == p }
-
-// after runs f later, if the process is still alive.
-func (p *process) after(ticks int, f func()) {
-	p.w.after(ticks, func() {
-		if p.process == p {
-			f()
+	if p.replica.Pending() && !p.writing {
+		p.writing = true
+		wait := 100 * ms
+		if p.replica.Pressing() {
+			wait = ms
 		}
-	})
-}
-
-// chores tidies, follows a mirror that may lag far behind, and voids.
-func (p *process) chores() {
-	w := p.w
-	p.replica.FollowKey(0, loggedKey)
-	p.replica.Follow(manifest(pick(w, w.issuing, 1+w.Uint32N(w.issuing))))
-	if w.now >= w.logCutUntil[p.index] && p.replica.InDoubt() && p.replica.Settle(w.issuing, w.released) {
-		w.story("%d: replica %d voids through epoch %d", w.now, p.index, w.issuing)
-		w.voids++
-		if !w.twoDamaged {
-			w.fail("false alarm: replica %d voids, though disks were damaged one at a time", p.index)
-		}
-		if w.noteDoubt(); w.issuing > w.doubtful {
-			w.fail("false alarm: replica %d voids epoch %d, though no two disks were damaged after epoch %d", p.index, w.issuing, w.doubtful)
-		}
-		if w.shape == core.Five && !w.mayVoid {
-			w.fail("false alarm: replica %d voids, though three disks of five were always sound", p.index)
-		}
-		if w.chance(0.7) {
-			w.issuing++
-		}
-	}
-	if w.chance(0.3) {
-		p.journal.Scrub()
-	}
-	wasMending := p.journal.Mending()
-	p.journal.Mend(p.replica, p.synced)
-	if wasMending && !p.journal.Mending() {
-		w.story("%d: replica %d has mended its journal", w.now, p.index)
-		w.mends++
-		p.rotten = false
-	}
-	if p.replica.Superseded() && w.chance(0.2) {
-		p.retire()
-		w.replaceAgain(p.machine)
-	} else if p.survives(p.journal.Tidy()) {
-		p.commit()
-		p.after(1+w.IntN(20), p.chores)
+		p.after(p.upTo(wait), p.doing(p.commit))
 	}
 }
 
-// commit takes, writes and reports a commit in three events.
+func short(runs core.Runs) (ids [core.MaxReplicas]uint16) {
+	for i, run := range runs {
+		ids[i] = uint16(run >> 48)
+	}
+	return ids
+}
+
 func (p *process) commit() {
-	if p.committing || !p.replica.Pending() {
-		return
+	c, ticket := p.replica.Take()
+	p.finish = func() {
+		p.writing, p.finish = false, nil
+		p.write(c, ticket)
 	}
-	p.committing = true
-	p.after(1, func() {
-		c, ticket := p.replica.Take()
-		voting := p.replica.Voting()
-		p.after(1+p.w.IntN(p.w.weather.diskTime), func() {
-			if !p.survives(p.journal.Append(c)) {
-				return
-			}
-			if c.State != nil {
-				p.marks = c.State.Marks
-			}
-			p.marks[p.index] = c.Mark
-			if voting {
-				p.w.noteDoubt()
-				if p.damage != nil && p.current() {
-					p.w.counts(p, &core.Ballot{Runs: p.replica.Runs(), Mark: c.Mark, Replacement: p.replacement, Number: p.number()}) // as the next probe finds
-				}
-				p.damage = nil
-				p.w.founded[p.index] = true
-			}
-			p.replica.Synced()
-			p.synced, p.committing = ticket, false
-			waiting := p.held
-			p.held = nil
-			for _, h := range waiting {
-				p.hold(h.ticket, h.release)
-			}
-			p.commit()
-		})
-	})
+	p.after(max(p.upTo(p.writeTime), p.slowUntil-p.now), p.doing(p.finish))
 }
 
-// number is that of the run, if it votes.
-func (p *process) number() core.RunNumber {
-	var probe core.Ballot
-	p.replica.Vote(nil, &probe)
-	return probe.Number
+func (p *process) write(c core.Commit, ticket core.Ticket) (ok bool) {
+	_ = p.journal.Tidy() // without a spare, the segment grows
+	head, err := p.journal.Append(c)
+	if err != nil {
+		p.tell("%s: %v", p, err)
+		p.replica.LoseJournal()
+		return false
+	}
+	if c.Writer != 0 {
+		p.rewrites++
+	}
+	p.replica.Synced(head)
+	p.synced = ticket
+	if p.replica.Voting() && !p.replica.Pending() {
+		p.wrong = false
+	}
+	for len(p.held) > 0 && p.held[0].ticket <= ticket {
+		p.after(0, p.held[0].leave)
+		p.held = p.held[1:]
+	}
+	return true
 }
 
-func (p *process) hold(ticket core.Ticket, release func()) {
+// once lets a message leave when its commit is durable.
+func (p *process) once(ticket core.Ticket, leave func()) {
 	if ticket <= p.synced {
-		release()
-		return
+		leave()
+	} else {
+		p.held = append(p.held, heldMessage{ticket, leave})
 	}
-	p.held = append(p.held, held{ticket, release})
 }
 
-func (p *process) vote(request []byte, deliver func(core.Ballot)) {
-	_, spends, err := core.ParseSpends(request, nil)
-	p.w.must(err)
-	var ballot core.Ballot
-	p.hold(p.replica.Vote(spends, &ballot), func() {
-		var got core.Ballot
-		p.w.must(got.Parse(ballot.Append(nil)))
-		p.w.send(func() {
-			if p.w.counts(p, &got) {
-				deliver(got)
-			}
-		})
-	})
-	p.commit()
-}
-
-// counts has the spenders take a ballot. A real link keeps ballots in order and ends with its process, so one that comes late moves no mark.
-func (w *world) counts(from *process, b *core.Ballot) bool {
-	seen, counts := w.seen[from.index].After(from.index, b, core.Machine{})
-	if from.process == from && (seen.Run != w.seen[from.index].Run || seen.Mark > w.seen[from.index].Mark) {
-		w.seen[from.index] = seen
+// stop is a planned stop.
+func (p *process) stop() {
+	if p.finish != nil {
+		p.finish()
 	}
-	return counts
+	for p.replica.Stop(); p.replica.Pending() && p.write(p.replica.Take()); {
+	}
+	p.tell("%s stops", p)
+	p.kill()
 }
 
-func (p *process) askAfter(ticks, peer int) {
-	p.turn[peer]++
-	turn := p.turn[peer]
-	p.after(ticks, func() {
-		if p.turn[peer] == turn {
-			p.ask(peer)
+func (p *process) kill() {
+	p.ended = true
+	p.processes = slices.DeleteFunc(p.processes, func(q *process) bool { return q == p })
+}
+
+// in returns the processes that run in a place.
+func (w *world) in(at *place) (running []*process) {
+	for _, p := range w.processes {
+		if p.place == at {
+			running = append(running, p)
 		}
-	})
+	}
+	return running
 }
 
+// ask makes one request of whichever process answers at a peer's address, and goes on to the next.
 func (p *process) ask(peer int) {
-	req, ok := p.replica.Ask(peer)
-	if !ok {
-		p.askAfter(2, peer)
+	p.asking[peer]++
+	if p.replica.Voting() && p.chance(p.aloof) {
+		p.after(250*ms, p.doing(func() { p.ask(peer) }))
 		return
 	}
-	p.askAfter(pick(p.w, 10, 30, 150), peer) // the time-out
-	if p.w.now < p.w.cutUntil[p.index][peer] {
-		return
-	}
-	request, asker := req.Append(nil), p.machine
-	if req.Step == core.Announce {
-		p.w.echoes = append(p.w.echoes, func() {
-			p.w.sendTo(peer, 0.5, func(server *process) { server.serve(asker, req.Number, request, func([]byte) {}) })
-		})
-	}
-	p.w.sendTo(peer, p.w.weather.stale, func(server *process) {
-		server.serve(asker, req.Number, request, func(data []byte) {
-			// Even a later run on the machine may get it.
-			if q := asker.process; q != nil {
-				reply := new(core.Reply)
-				q.w.must(reply.Parse(data))
-				q.receive(peer, reply, q == p && reply.ID == req.ID)
+	turn, req := p.asking[peer], p.replica.Ask(peer)
+	next := func(pause time.Duration) {
+		p.after(pause, p.doing(func() {
+			if p.asking[peer] == turn {
+				p.ask(peer)
 			}
-		})
-	})
-}
-
-func (p *process) serve(from *machine, number core.RunNumber, request []byte, deliver func([]byte)) {
-	var req core.Request
-	p.w.must(req.Parse(request))
-	req.Machine.Replacement, req.Number = from.replacement, number
-	reply, ticket := p.replica.Serve(from.index, req)
-	p.hold(ticket, func() {
-		if err := p.journal.Complete(req, reply); err != nil {
-			if !p.everRotten {
-				p.w.must(err)
-			}
-			return
+		}))
+	}
+	rest := func() {
+		if p.replica.Voting() {
+			next(250 * ms)
+		} else {
+			next(100 * ms)
 		}
-		data := reply.Append(nil)
-		p.w.send(func() { deliver(data) })
-	})
-	p.commit()
+	}
+	reached := slices.DeleteFunc(p.in(p.places[peer]), func(q *process) bool { return q.side != p.side })
+	if len(reached) == 0 {
+		rest()
+		return
+	}
+	next(2 * second)
+	if p.cut>>peer&1 != 0 {
+		return
+	}
+	q := pick(p.world, reached...)
+	p.send(q.doing(func() {
+		q.serve(p.index, req, func(data []byte) {
+			p.send(p.doing(func() {
+				reply := new(core.Reply)
+				if err := reply.Parse(data); err != nil {
+					p.fail("%s cannot read the reply of %s: %v", p, q, err)
+				}
+				p.receive(peer, reply, rest, next)
+			}))
+		})
+	}))
 }
 
-func (p *process) receive(peer int, reply *core.Reply, awaited bool) {
-	was, health := p.replica.Voting(), p.replica.Health()
-	progress := p.replica.Receive(peer, reply)
-	if health != core.Damaged && p.replica.Health() == core.Damaged {
-		p.w.story("%d: replica %d, generation %d, is behind what %d saw: %v", p.w.now, p.index, p.generation, peer, reply.Facts.Marks)
+func (p *process) receive(peer int, reply *core.Reply, rest func(), next func(time.Duration)) {
+	switch p.replica.Receive(peer, reply) {
+	case core.Rest:
+		rest()
+	case core.AskAgain:
+		next(0)
+	case core.ReceiveAgain, core.ReceiveLater:
+		p.after(ms, p.doing(func() { p.receive(peer, reply, rest, next) }))
 	}
-	if !was && p.replica.Voting() {
-		p.w.story("%d: replica %d, generation %d, votes", p.w.now, p.index, p.generation)
+}
+
+func (p *process) serve(from int, sent core.Request, answer func([]byte)) {
+	var req core.Request
+	if err := req.Parse(sent.Append(nil)); err != nil {
+		p.fail("%s cannot read a request: %v", p, err)
 	}
-	switch {
-	case progress == core.ReceiveAgain || progress == core.ReceiveLater:
-		p.after(1, func() { p.receive(peer, reply, awaited) })
-	case progress == core.AskAgain:
-		p.ask(peer)
-	case awaited && p.replica.Voting():
-		p.askAfter(p.w.weather.poll, peer)
-	case awaited:
-		p.askAfter(pick(p.w, 2, 10), peer)
+	req.Life, req.Machine.Replacement, req.Number = sent.Life, sent.Machine.Replacement, sent.Number
+	reply, ticket := p.replica.Serve(from, req)
+	p.once(ticket, func() {
+		// Other steps come between the two, as they do in the server.
+		p.after(p.upTo(2*ms), p.doing(func() {
+			if req.Step == core.Copy && reply.Granted && !p.complete(req, reply) {
+				p.replica.Recite(from, req, reply)
+			}
+			answer(reply.Append(nil))
+		}))
+	})
+}
+
+func (p *process) complete(req core.Request, reply *core.Reply) bool {
+	if p.slowUntil > p.now+second {
+		return false
 	}
-	p.commit()
+	held, err := p.journal.Complete(req, reply)
+	if err != nil && !p.replica.Rewriting() {
+		p.replica.LoseJournal()
+	}
+	return held
 }

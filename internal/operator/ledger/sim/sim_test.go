@@ -2,7 +2,10 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,90 +15,69 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 300, "how many schedules to run")
+	schedules = flag.Uint64("schedules", 100, "how many schedules of each kind to run, with three replicas and with five")
 	firstSeed = flag.Uint64("seed", 1, "the seed of the first schedule")
 	until     = flag.String("until", "", "for weakened rules: pass over failures that do not mention this")
 )
 
-func silent(string, ...any) {}
-
 func TestSchedules(t *testing.T) {
-	t.Run("three", func(t *testing.T) { playSchedules(t, core.Three, *schedules) })
-	t.Run("five", func(t *testing.T) { playSchedules(t, core.Five, (*schedules+2)/3) }) // Each takes three times as long.
-	t.Run("three with twins", func(t *testing.T) { playSchedules(t, core.Three, *schedules, machineFaults...) })
-	t.Run("five with twins", func(t *testing.T) { playSchedules(t, core.Five, (*schedules+2)/3, machineFaults...) })
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The heap is tiny, and nearly all garbage.
+	for _, kind := range []struct {
+		name string
+		play func(*world)
+		// idle reports whether the schedules have done too little to show anything.
+		idle func(stats) bool
+	}{
+		{"wild", (*world).wild, func(s stats) bool { return min(s.clones, s.sealed, s.breaks, s.rewrites, s.claims) == 0 }},
+		{"mild", (*world).mild, func(s stats) bool { return s.sealed == 0 }},
+		{"upgrade", (*world).upgrade, func(s stats) bool { return s.upgrades == 0 }},
+	} {
+		for shape, size := range []string{core.Three: "three", core.Five: "five"} {
+			t.Run(kind.name+"/"+size, func(t *testing.T) {
+				total := playSchedules(t, core.Shape(shape), kind.play)
+				t.Logf("%d schedules: %+v", *schedules, total)
+				if *schedules >= 100 && !t.Failed() && (total.accepts < total.attempts/20 || kind.idle(total)) {
+					t.Error("the schedules do too little to show anything")
+				}
+			})
+		}
+	}
 }
 
-// playSchedules adds two of any further faults to those that each schedule draws.
-func playSchedules(t *testing.T, shape core.Shape, count uint64, further ...func(*world, int)) {
-	story := silent
+func playSchedules(t *testing.T, shape core.Shape, play func(*world)) (total stats) {
+	var story func(string, ...any)
 	if *schedules == 1 {
 		story = t.Logf
 	}
 	var (
-		next  atomic.Uint64
-		mu    sync.Mutex
-		total stats
-		wg    sync.WaitGroup
+		next atomic.Uint64
+		mu   sync.Mutex
+		wg   sync.WaitGroup
 	)
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for n := next.Add(1); n <= count && !t.Failed(); n = next.Add(1) {
+			for n := next.Add(1); n <= *schedules && !t.Failed(); n = next.Add(1) {
 				seed := *firstSeed + n - 1
-				w := worldOf(shape, seed, story)
-				if further != nil {
-					w.weather.faults = append(w.weather.faults, pick(w, further...), pick(w, further...))
-				}
-				if err := w.run(); err != nil && strings.Contains(err.Error(), *until) {
-					t.Errorf("seed %d: %v", seed, err)
+				w := newWorld(shape, seed, story)
+				if play(w); w.err != nil && strings.Contains(w.err.Error(), *until) {
+					t.Errorf("seed %d: %v", seed, w.err)
 				}
 				mu.Lock()
-				total = stats{
-					total.attempts + w.attempts, total.accepts + w.accepts, total.starts + w.starts,
-					total.damages + w.damages, total.voids + w.voids, total.mends + w.mends,
-				}
+				total.add(w.stats)
 				mu.Unlock()
 			}
 		})
 	}
 	wg.Wait()
-	t.Logf("%d schedules: %+v", count, total)
-	// No bit flips beside a replaced machine, so schedules with further faults seldom mend one.
-	if count >= 100 && !t.Failed() && (total.accepts < total.attempts/20 || total.voids == 0 || total.mends == 0 && further == nil) {
-		t.Error("the schedules do too little to show anything")
-	}
-}
-
-// A replica refilled an empty disk just as a peer restarted, and voted. The first spenders then recalled it, and a second disk was lost meanwhile.
-func TestARefilledReplicaIsNotRecalledByTheFirstSpenders(t *testing.T) {
-	if err := newWorld(81265080, silent).run(); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestALateReplicaVoidsNoSoundEpoch(t *testing.T) {
-	voids := 0
-	for seed := range uint64(60) {
-		w := newWorld(seed, silent)
-		w.weather.faults, w.weather.allowTwoDamaged = []func(*world, int){(*world).lateReplica, (*world).rotate}, true
-		w.weather.faultGap, w.weather.loss, w.weather.late, w.weather.diskTime = 50, 0, 0, 1
-		if err := w.run(); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-		voids += w.voids
-	}
-	if voids == 0 {
-		t.Error("no schedule voided an epoch")
-	}
+	return total
 }
 
 func TestASeedGivesOneSchedule(t *testing.T) {
-	for seed := range uint64(20) {
-		a, b := newWorld(seed, silent), newWorld(seed, silent)
-		a.run()
-		b.run()
-		if a.stats != b.stats || a.Uint64() != b.Uint64() {
-			t.Errorf("seed %d gave %+v and then %+v", seed, a.stats, b.stats)
-		}
+	var stories [2][]string
+	for i := range stories {
+		newWorld(core.Five, 7, func(format string, args ...any) { stories[i] = append(stories[i], fmt.Sprintf(format, args...)) }).wild()
+	}
+	if !slices.Equal(stories[0], stories[1]) || len(stories[0]) == 0 {
+		t.Errorf("two plays of one seed tell %d and %d steps, which differ", len(stories[0]), len(stories[1]))
 	}
 }
