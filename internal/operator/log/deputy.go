@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/slow"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
@@ -292,7 +292,7 @@ type borrowed struct {
 	mirror.Draft
 	notary *notary
 
-	mu sync.Mutex
+	mu slow.Mutex
 	// entries are those of the last bundle that was fetched, which every witness asks for at once.
 	index   uint64
 	entries [][]byte

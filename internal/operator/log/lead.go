@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/base/slow"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 )
 
@@ -127,7 +128,7 @@ type term struct {
 	*leadership
 	ctx       context.Context
 	end       context.CancelFunc
-	appending sync.Mutex
+	appending slow.Mutex
 }
 
 func (t *term) Size() uint64  { return uint64(t.tree().Size()) }

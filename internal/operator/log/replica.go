@@ -8,13 +8,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"larchmere.example/blindlot/internal/base/slow"
 	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/operator/log/wal"
@@ -44,7 +44,7 @@ type replica struct {
 	// latest is the notary with the witnesses that the config names now.
 	latest atomic.Pointer[notary]
 	// storingWitnesses is held while witnessesFile is written.
-	storingWitnesses sync.Mutex
+	storingWitnesses slow.Mutex
 
 	// Only loop touches these.
 	core       *consensus.Core
