@@ -161,6 +161,7 @@ var stories = map[string]map[string]func(*story){
 		"a token sent again that nobody refused":          func(s *story) { resend(s, false) },
 		"a seal to the next release, with the same token": func(s *story) { resealAfterARollout(s) },
 		"a later turn at its chat's seat":                 func(s *story) { s.laterTurn(4) },
+		"an unnamed chat at its sender's seat":            func(s *story) { s.secondUnnamedChat(4).Remembered = true },
 		"a later turn that pays to move": func(s *story) {
 			q := s.laterTurn(2)
 			q.Draws = []record.Draw{{Seat: 4, Remembered: true}, {Seat: 2, LiveSeats: 5, Paid: true}}
@@ -229,6 +230,8 @@ var stories = map[string]map[string]func(*story){
 		"the adversary's word": func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Obeyed}) },
 	},
 	UnfairDraws: {
+		"an unnamed chat that draws again": func(s *story) { s.secondUnnamedChat(2) },
+		"an unnamed chat at another seat":  func(s *story) { s.secondUnnamedChat(2).Remembered = true },
 		"a fleet under its roster's floor": func(s *story) { s.stage(allLiveUnder(approvalOf(releaseA, 0, 0, 9))) },
 		"a later turn that draws":          func(s *story) { s.laterTurn(4).Draws[0].Remembered = false },
 		"a later turn at another seat":     func(s *story) { s.laterTurn(2) },
@@ -330,6 +333,13 @@ func (s *story) laterTurn(seat uint32) *record.Question {
 	q := s.ask(seat)
 	q.Turn, q.Of, q.Draws[0].Remembered = 1, s.q.ID, true
 	return q
+}
+
+// secondUnnamedChat makes the first question an unnamed chat's, adds another such chat, and returns its draw.
+func (s *story) secondUnnamedChat(seat uint32) *record.Draw {
+	q := s.ask(seat)
+	s.q.Unnamed, q.Unnamed = true, true
+	return &q.Draws[0]
 }
 
 func TestFindings(t *testing.T) {

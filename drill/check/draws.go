@@ -54,12 +54,22 @@ func (c *checker) draws(q *record.Question) {
 				c.broke(UnfairDraws, "question %d went back to seat %d, which neither it nor its chat held", q.ID, d.Seat)
 			}
 			continue
+		case !d.Paid && c.senderOf(q) != nil:
+			// A change of shift may move a sender once for nothing.
+			_, latest := c.shiftsAround(q)
+			if slices.Equal(c.senderOf(q).shift, latest) {
+				c.broke(UnfairDraws, "question %d had a free draw, and its sender has a seat", q.ID)
+			}
+			c.senderOf(q).shift = latest
 		case !d.Paid && q.Turn > 0:
 			c.broke(UnfairDraws, "question %d had a free draw, and is a later turn of a chat", q.ID)
 		case !d.Paid && i > 0:
 			c.broke(UnfairDraws, "question %d had a second free draw", q.ID)
 		}
 		c.drew(q, d)
+	}
+	if q.Unnamed && len(q.Draws) > 0 {
+		c.seatSender(q)
 	}
 	held := q.Draws
 	for _, a := range q.Attempts {
@@ -72,11 +82,35 @@ func (c *checker) draws(q *record.Question) {
 	}
 }
 
+// senderOf returns nil unless the question is an unnamed chat's, whose sender has a seat.
+func (c *checker) senderOf(q *record.Question) *sender {
+	if !q.Unnamed {
+		return nil
+	}
+	return c.device(q.Device).senders[q.Pool]
+}
+
+// seatSender leaves a question's sender at the last seat that the question held.
+func (c *checker) seatSender(q *record.Question) {
+	dev := c.device(q.Device)
+	if dev.senders == nil {
+		dev.senders = map[int]*sender{}
+	}
+	if dev.senders[q.Pool] == nil {
+		earliest, _ := c.shiftsAround(q)
+		dev.senders[q.Pool] = &sender{shift: earliest}
+	}
+	dev.senders[q.Pool].seat = q.Draws[len(q.Draws)-1].Seat
+}
+
 // heldBefore returns the seat that a question had before its ith draw. No two questions of a drill are
-// identical, so at first only a later turn has one: the seat that answered the turn before it.
+// identical, so at first an unnamed one has its sender's seat, a later turn the seat that answered the turn before it, and no other has any.
 func (c *checker) heldBefore(q *record.Question, i int) (seat uint32, ok bool) {
 	if i > 0 {
 		return q.Draws[i-1].Seat, true
+	}
+	if s := c.senderOf(q); s != nil {
+		return s.seat, true
 	}
 	before := c.questions[q.Of]
 	return before.seat, q.Turn > 0 && before.answered
@@ -96,8 +130,10 @@ func (c *checker) genuine(q *record.Question, d record.Draw, leastLive int) bool
 		}
 	}
 	for m := range c.log.since(oldest) {
-		if p := m.pool(q.Pool); p.live == d.LiveSeats && m.drawable(d.Seat, p) && 100*p.live >= leastLive*p.roster.size() {
-			return true
+		for _, p := range m.inService(q.Pool, c.run.Start.Add(q.At)) {
+			if p.live == d.LiveSeats && m.drawable(d.Seat, p) && 100*p.live >= leastLive*p.roster.size() {
+				return true
+			}
 		}
 	}
 	return false

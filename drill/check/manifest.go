@@ -28,6 +28,7 @@ type pool struct {
 	approved []digest
 	roster   roster
 	least    int
+	shifts   *schedule // nil if it has none
 	// live counts the live seats that the approval covers.
 	live int
 }
@@ -71,14 +72,18 @@ func readManifest(entry []byte) *manifest {
 	if !s.ReadBytes(&m.packed, (m.seats*m.width()+7)/8) || !skipToExtensions(&s) || !m.readExtensions(s) {
 		return nil
 	}
-	for seat := range uint32(m.seats) {
-		for i := range m.pools {
-			if m.drawable(seat, &m.pools[i]) {
-				m.pools[i].live++
-			}
-		}
+	for i := range m.pools {
+		m.countLive(&m.pools[i])
 	}
 	return m
+}
+
+func (m *manifest) countLive(p *pool) {
+	for seat := range uint32(m.seats) {
+		if m.drawable(seat, p) {
+			p.live++
+		}
+	}
 }
 
 func skipBytes(s *cryptobyte.String) bool { return s.ReadUint16LengthPrefixed(new(cryptobyte.String)) }
@@ -130,7 +135,7 @@ func readDigests(s *cryptobyte.String, list *[]digest) bool {
 
 func skipText(s *cryptobyte.String) bool { return s.ReadUint8LengthPrefixed(new(cryptobyte.String)) }
 
-// readPools takes an annex's first section, if that is the one for pools.
+// readPools takes an annex's sections for pools and shifts, if it has them.
 func (m *manifest) readPools(s cryptobyte.String) bool {
 	const countTypeAndLength, typeHardware = 1 + 1 + 4, 3
 	if len(s) > 1 && s[1] == typeHardware {
@@ -138,7 +143,8 @@ func (m *manifest) readPools(s cryptobyte.String) bool {
 	}
 	releases, place := slices.Clone(m.pools[0].approved), 0
 	region := func(s *cryptobyte.String) bool { return skipText(s) && s.Skip(8) }
-	return s.Skip(countTypeAndLength) && readDigests(&s, &releases) && skipList(&s, region) && skipList(&s, func(s *cryptobyte.String) bool {
+	sections := s[:min(len(s), 1)]
+	ok := s.Skip(countTypeAndLength) && readDigests(&s, &releases) && skipList(&s, region) && skipList(&s, func(s *cryptobyte.String) bool {
 		if place++; place > 1 {
 			m.pools = append(m.pools, pool{})
 		}
@@ -147,6 +153,7 @@ func (m *manifest) readPools(s cryptobyte.String) bool {
 		p.least = int(least)
 		return ok && (place == 1 || p.readSeats(s, releases))
 	})
+	return ok && (sections[0] == 1 || m.readShifts(s))
 }
 
 func (p *pool) readSeats(s *cryptobyte.String, releases []digest) bool {
@@ -205,8 +212,7 @@ func (r *roster) read(s cryptobyte.String) bool {
 		}
 		seat += gap
 		for end := seat + length; seat < end; seat++ {
-			*r = append(*r, make([]byte, max(int(seat/8)+1-len(*r), 0))...)
-			(*r)[seat/8] |= 1 << (seat % 8)
+			r.add(uint32(seat))
 		}
 	}
 	return true
@@ -215,6 +221,11 @@ func (r *roster) read(s cryptobyte.String) bool {
 func readVarint(s *cryptobyte.String) (uint64, bool) {
 	value, size := binary.Uvarint(*s)
 	return value, size > 0 && value <= maxSeats && s.Skip(size)
+}
+
+func (r *roster) add(seat uint32) {
+	*r = append(*r, make([]byte, max(int(seat/8)+1-len(*r), 0))...)
+	(*r)[seat/8] |= 1 << (seat % 8)
 }
 
 func (r roster) has(seat uint32) bool { return int(seat/8) < len(r) && r[seat/8]>>(seat%8)&1 == 1 }

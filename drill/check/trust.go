@@ -12,6 +12,14 @@ type device struct {
 	accepted   []acceptance // checkpoints of the real log, oldest first
 	free, paid int32        // draws
 	exposure   tally
+	senders    map[int]*sender // by pool
+}
+
+// A sender is a device's unnamed chats in one pool. Their seat lasts a day, which is longer than any history.
+type sender struct {
+	seat uint32
+	// shift is the earliest that the seat may have been drawn from, in a pool with shifts.
+	shift roster
 }
 
 type acceptance struct {
@@ -67,7 +75,7 @@ func (c *checker) seals(q *record.Question) {
 			c.broke(UnverifiedSeals, "question %d was sealed to %.6x, which the approval at size %d does not list", q.ID, a.Measurement, size)
 		case !p.roster.has(a.Seat):
 			c.broke(UnverifiedSeals, "question %d was sealed to seat %d, which is not in the roster at size %d", q.ID, a.Seat, size)
-		case p.live < p.floor():
+		case !slices.ContainsFunc(m.inService(q.Pool, c.run.Start.Add(q.At)), func(p *pool) bool { return p.live >= p.floor() }):
 			c.broke(UnfairDraws, "question %d was sealed under a manifest of %d live seats, and its roster's floor is %d", q.ID, p.live, p.floor())
 		}
 		// A checkpoint that came while the question ran may have lost a race with the seal.

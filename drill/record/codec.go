@@ -156,7 +156,7 @@ func (r *Question) code(c *codec) {
 	number(c, &r.State)
 	number(c, &r.Habit)
 	number(c, &r.Kind, &r.Link, &r.Pool, &r.RequestBytes, &r.NewBytes, &r.Turn, &r.Restarts, &r.Resumes)
-	c.flags(&r.Targeted, &r.Prepared, &r.NewConnection, &r.Light, &r.Interrupted, &r.Ticket, &r.Connected)
+	c.flags(&r.Targeted, &r.Prepared, &r.NewConnection, &r.Light, &r.Interrupted, &r.Ticket, &r.Connected, &r.Unnamed)
 	number(c, &r.At, &r.Late, &r.End, &r.AddedFirst, &r.TurnFirst)
 	text(c, &r.Error)
 	number(c, &r.Seat)
