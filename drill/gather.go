@@ -1,24 +1,20 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
-	"larchmere.example/blindlot/internal/verify/tiles"
-	"larchmere.example/blindlot/internal/verify/view"
 )
 
 func discard(r io.Reader) error {
@@ -119,7 +115,7 @@ func (s *share) readLog(ctx context.Context) {
 	client := newLogClient(s.root)
 	defer client.CloseIdleConnections()
 	for {
-		head, entries, err := s.fetchLog(ctx, client)
+		head, entries, err := direct.ReadLog(ctx, client.Transport, s.root, s.Index)
 		if err == nil {
 			for i, entry := range entries {
 				s.history.Add(&record.Entry{Index: uint64(i), Data: entry})
@@ -132,52 +128,4 @@ func (s *share) readLog(ctx context.Context) {
 			return
 		}
 	}
-}
-
-func get(ctx context.Context, client *http.Client, url string) (data []byte, err error) {
-	err = fetch(ctx, client, http.MethodGet, url, func(r io.Reader) (err error) {
-		data, err = io.ReadAll(r)
-		return err
-	})
-	return data, err
-}
-
-// fetchLog returns the largest witnessed checkpoint that any of a few relays has, and the entries under it.
-func (s *share) fetchLog(ctx context.Context, client *http.Client) (head checkpoint.Tree, entries [][]byte, err error) {
-	type offer struct {
-		relay string
-		head  checkpoint.Tree
-	}
-	var offers []offer
-	for i := 0; i < len(s.root.Relays) && len(offers) < 5; i++ {
-		relay := s.root.Relays[(s.Index+i)%len(s.root.Relays)]
-		data, failure := get(ctx, client, relay+view.Memory{}.Path(s.root))
-		var v *view.View
-		if failure == nil {
-			v, failure = view.Parse(data)
-		}
-		if failure == nil {
-			_, failure = view.Follow(s.root, checkpoint.Cosigned{}, v)
-		}
-		if err = errors.Join(err, failure); failure == nil {
-			offers = append(offers, offer{relay, v.Checkpoint.Tree})
-		}
-	}
-	if len(offers) == 0 {
-		return head, nil, err
-	}
-	best := slices.MaxFunc(offers, func(a, b offer) int { return cmp.Compare(a.head.Size, b.head.Size) })
-	for uint64(len(entries)) < best.head.Size {
-		tile := tiles.At(tiles.Entries, uint64(len(entries)), best.head.Size)
-		data, err := get(ctx, client, best.relay+"/log/"+tiles.Path(tile))
-		if err != nil {
-			return head, nil, err
-		}
-		more, err := tiles.ParseBundle(tile, data)
-		if err != nil {
-			return head, nil, err
-		}
-		entries = append(entries, more...)
-	}
-	return best.head, entries, nil
 }

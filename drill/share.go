@@ -14,6 +14,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/drill/check"
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/hostile"
 	"larchmere.example/blindlot/drill/load"
 	"larchmere.example/blindlot/drill/record"
@@ -158,7 +159,7 @@ func (s *share) arm() (*hostile.Adversary, error) {
 		Plan: s.plan, ShareIndex: s.Index, Start: s.Clock.Start, History: s.history, Folder: s.folder, Root: s.root, HTTP: client,
 		Kept: &http.Client{Transport: patient.Transport{Transport: kept}, Timeout: client.Timeout},
 		ReadLog: func(ctx context.Context) ([][]byte, error) {
-			_, entries, err := s.fetchLog(ctx, client)
+			_, entries, err := direct.ReadLog(ctx, client.Transport, s.root, s.Index)
 			return entries, err
 		},
 	})

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/load"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/internal/base/config"
@@ -40,7 +41,7 @@ func (h *host) ageLog(ctx context.Context) ([]byte, error) {
 	}
 	client := newLogClient(root)
 	defer client.CloseIdleConnections()
-	old, err := get(ctx, client, root.Relays[0]+view.Memory{}.Path(root))
+	old, err := direct.Get(ctx, client.Transport, root.Relays[0]+view.Memory{}.Path(root))
 	for logged := 0; logged < staleEntries && err == nil; logged += restateAtOnce {
 		err = h.rig.Operator().Restate(ctx, restateAtOnce)
 	}

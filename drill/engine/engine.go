@@ -45,6 +45,8 @@ type Config struct {
 	Defect       workload.Defect `json:"defect,omitempty"`
 	// Load is how long the engine takes to start, as a model does.
 	Load config.Duration `json:"load,omitempty"`
+	// Simulated says that the node runs on a simulated clock, which the kernel's exact timers do not follow.
+	Simulated bool `json:"-"`
 }
 
 // An Engine is one node's inference.
@@ -57,6 +59,7 @@ type Engine struct {
 	compromised bool
 	defect      workload.Defect
 	cache       cache
+	simulated   bool
 
 	notes *os.File
 	// unbilled is CPU time spent on notes and not yet written in one.
@@ -89,6 +92,7 @@ func New(cfg Config, seat uint32) (*Engine, error) {
 		defect:      cfg.Defect,
 		cache:       cache{limit: int(cfg.Fleet.CacheMiB * (1 << 20)), bySecret: map[[32]byte]*list.Element{}},
 		notes:       notes,
+		simulated:   cfg.Simulated,
 	}, nil
 }
 
@@ -128,7 +132,7 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 		_ = e.note(&record.Released{Question: spec.ID, Seat: e.seat, At: record.NotYet})
 		close(noted)
 	})
-	err = alarm.Until(ctx, start.Add(first))
+	err = e.sleep(ctx, start.Add(first))
 	if err == nil {
 		e.cache.add(job.prompt)
 	}
@@ -154,6 +158,13 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 		err = errors.Join(err, e.note(released))
 	}
 	return err
+}
+
+func (e *Engine) sleep(ctx context.Context, until time.Time) error {
+	if e.simulated {
+		return timing.Sleep(ctx, until)
+	}
+	return alarm.Until(ctx, until)
 }
 
 func (e *Engine) times(spec Spec) (first, service time.Duration) {

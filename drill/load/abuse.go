@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/engine"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/workload"
@@ -113,7 +114,7 @@ func (g *Generator) resend(of record.ID, plan replay, relay string) {
 	r := &record.Question{ID: g.newQuestionID(), Of: of, Purpose: record.ReplayedBytes, At: g.now(), Result: record.Opaque}
 	ctx, cancel := g.badContext(r.At)
 	defer cancel()
-	_, err := exchangeBytes(ctx, g.own, relay+plan.request.URL.Path, plan.request.Header, plan.body)
+	_, err := direct.Exchange(ctx, g.own, relay+plan.request.URL.Path, plan.request.Header, plan.body)
 	r.End = g.now()
 	if err != nil {
 		r.Result, r.Error = record.Failed, cause(err)

@@ -1,21 +1,17 @@
 package load
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/timing"
-	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/problem"
 	shared "larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -90,40 +86,7 @@ func (f *fleet) follow(ctx context.Context, t http.RoundTripper) {
 func (f *fleet) fetchView(ctx context.Context, t http.RoundTripper) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
-	return exchangeBytes(ctx, t, anyOf(f.root.Relays)+f.memory().Path(f.root), http.Header{}, nil)
+	return direct.Exchange(ctx, t, anyOf(f.root.Relays)+f.memory().Path(f.root), http.Header{}, nil)
 }
 
 func anyOf[T any](items []T) T { return items[rand.IntN(len(items))] }
-
-// send makes a POST, or a GET if there is no body, and returns the response if that is a success.
-func send(ctx context.Context, t http.RoundTripper, url string, header http.Header, body []byte) (*http.Response, error) {
-	method := http.MethodPost
-	if body == nil {
-		method = http.MethodGet
-	}
-	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	req.Header = header
-	header.Set("User-Agent", transport.UserAgent)
-	resp, err := t.RoundTrip(req)
-	if err != nil {
-		return nil, err
-	}
-	if resp.StatusCode >= http.StatusMultipleChoices {
-		defer resp.Body.Close()
-		return nil, fmt.Errorf("status %d: %w", resp.StatusCode, problem.Read(resp))
-	}
-	return resp, nil
-}
-
-// exchangeBytes is send for a response that is read whole.
-func exchangeBytes(ctx context.Context, t http.RoundTripper, url string, header http.Header, body []byte) ([]byte, error) {
-	resp, err := send(ctx, t, url, header, body)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	return io.ReadAll(resp.Body)
-}

@@ -4,22 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/engine"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
-	"larchmere.example/blindlot/internal/phone/seal"
-	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/exchange"
-	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -88,76 +81,30 @@ func (b *badRequest) run() error {
 		}
 		b.token = &good
 	}
-	to, err := b.draw(ctx)
-	if err != nil {
-		return err
-	}
-	question, body := seal.NewQuestion(to.Seat()), b.spec.Body(b.plan.RequestBytes, b.plan.Seed)
-	head := &bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: exchange.AskPath}
-	if _, err := question.Seal(to, *b.token, seal.Request{Head: head, Body: body}, time.Now()); err != nil {
-		return err
-	}
-	tree, key := to.View().Checkpoint(), to.KeyID()
-	b.record.Attempts = []record.Attempt{{
-		At: b.plan.At, Seat: uint32(to.Seat()), Measurement: to.Measurement(), Token: b.token.Digest(), Outcomes: 1,
-		Checkpoint: record.Checkpoint{Size: tree.Size, Root: tree.Root}, Key: binary.BigEndian.Uint64(key[:]),
-	}}
-	if err := timing.Sleep(ctx, g.at(b.plan.At)); err != nil {
-		return err
-	}
-	message := question.Ask(false)
-	sealed, err := b.post(ctx, to.View(), ohttp.Chunked, message.Bytes(), b.damage)
-	if err != nil {
-		return err
-	}
-	return b.check(message, sealed, body)
-}
-
-// draw picks a seat as a new device would, and verifies its bundle.
-func (b *badRequest) draw(ctx context.Context) (*view.Recipient, error) {
-	g, v := b.g, b.g.fleet.view()
+	v, body := g.fleet.view(), b.spec.Body(b.plan.RequestBytes, b.plan.Seed)
 	seat, tree := v.LiveSeat(rand.IntN(v.LiveSeats())), v.Checkpoint()
 	b.record.Pool = 0 // A view's own seats are the first pool's.
 	b.record.Device, b.record.Draws = g.newDeviceID(), []record.Draw{{Seat: uint32(seat), LiveSeats: v.LiveSeats(), Prepared: true}}
 	g.History.Add(&record.Accepted{Device: b.record.Device, At: g.now(), Checkpoint: record.Checkpoint{Size: tree.Size, Root: tree.Root}})
-	bundle, err := b.post(ctx, v, ohttp.Plain, exchange.BundleRequest(seat), func(whole []byte) []byte { return whole })
+	question, err := direct.Route{Via: g.own, Relay: b.relay, View: v}.Seal(ctx, seat, *b.token, body)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return v.Admit(seat, bundle, time.Now())
-}
-
-// post sends a binary HTTP request to a gateway, with damage done on the way, and returns the content of a 200 reply.
-func (b *badRequest) post(ctx context.Context, v *view.Verified, mode ohttp.Mode, request []byte, damage func([]byte) []byte) ([]byte, error) {
-	key, err := ohttp.ParseKeyConfig(v.Manifest().Gateway.Config)
+	question.Attempt.At = b.plan.At
+	defer func() { b.record.Attempts = []record.Attempt{question.Attempt} }()
+	if err := timing.Sleep(ctx, g.at(b.plan.At)); err != nil {
+		return err
+	}
+	answer, err := question.Send(ctx, b.damage)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	outer, err := ohttp.NewRequestSealer(key, mode)
-	if err != nil {
-		return nil, err
+	// It has been answered, as one of a race may be.
+	verifier := engine.NewVerifier(b.spec, sha256.Sum256(body))
+	if verifier.Check(answer, func(f engine.Flush) { b.record.Seat = f.Seat }) != nil || !verifier.Complete() {
+		return engine.ErrWrong
 	}
-	body, err := outer.Append(nil, request, true)
-	if err != nil {
-		return nil, err
-	}
-	sealed, err := exchangeBytes(ctx, b.g.own, b.relay+exchange.OHTTPPath, http.Header{"Content-Type": {mode.RequestType()}}, damage(body))
-	if err != nil {
-		return nil, err
-	}
-	reply, err := outer.Response().Append(nil, sealed, true)
-	if err != nil {
-		return nil, err
-	}
-	return contentOf(reply)
-}
-
-func contentOf(response []byte) ([]byte, error) {
-	head, content, err := bhttp.ParseResponse(response)
-	if err == nil && head.Status != http.StatusOK {
-		return nil, problem.Parse(head.Status, content)
-	}
-	return content, err
+	return nil
 }
 
 func (b *badRequest) damage(body []byte) []byte {
@@ -173,29 +120,4 @@ func (b *badRequest) damage(body []byte) []byte {
 	default:
 		return body
 	}
-}
-
-// check opens the answer that a bad request got, as one of a race may.
-func (b *badRequest) check(m *seal.Message, sealed, question []byte) error {
-	chunks, err := m.Opener().Open(sealed, true)
-	b.record.Attempts[0].Started = len(chunks) > 0
-	if err != nil {
-		return err
-	}
-	var response []byte
-	for _, c := range chunks {
-		if c.Failure != nil {
-			return c.Failure
-		}
-		response = append(response, c.Content...)
-	}
-	answer, err := contentOf(response)
-	if err != nil {
-		return err
-	}
-	v := engine.NewVerifier(b.spec, sha256.Sum256(question))
-	if v.Check(answer, func(f engine.Flush) { b.record.Seat = f.Seat }) != nil || !v.Complete() {
-		return engine.ErrWrong
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/timing"
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -49,7 +50,7 @@ func (p *tokenPool) keepAhead(ctx context.Context, via http.RoundTripper) {
 func (p *tokenPool) nextKey(ctx context.Context, via http.RoundTripper, m *manifest.Manifest) (manifest.TokenKey, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
-	list, err := exchangeBytes(ctx, via, anyOf(p.g.Root.Issuers)+token.KeyListPath, http.Header{}, nil)
+	list, err := direct.Exchange(ctx, via, anyOf(p.g.Root.Issuers)+token.KeyListPath, http.Header{}, nil)
 	if err != nil {
 		return manifest.TokenKey{}, err
 	}

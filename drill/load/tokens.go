@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/light"
 	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/drill/link"
@@ -303,7 +304,7 @@ func (p *tokenPool) fetchUnder(ctx context.Context, via http.RoundTripper, curre
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
 	header := http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}}
-	reply, err := exchangeBytes(ctx, via, anyOf(p.g.Root.Issuers)+token.RequestPath, header, request.Body())
+	reply, err := direct.Exchange(ctx, via, anyOf(p.g.Root.Issuers)+token.RequestPath, header, request.Body())
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -40,17 +40,11 @@ func during[T any](note func(*asking, T)) func(context.Context, T) {
 }
 
 func (a *asking) noteDraw(d client.Draw) {
-	a.record.Draws = append(a.record.Draws, record.Draw{
-		Seat: d.Seat, LiveSeats: d.LiveSeats, Paid: d.Kind == client.Paid, Prepared: d.Kind == client.Prepared, Ahead: d.Kind == client.Ahead,
-		Remembered: d.Kind == client.Remembered || d.Kind == client.LaterTurn,
-	})
+	a.record.Draws = append(a.record.Draws, direct.DrawOf(d))
 }
 
 func (a *asking) noteSeal(s client.Seal) {
-	a.record.Attempts = append(a.record.Attempts, record.Attempt{
-		At: a.g.now(), Seat: s.Seat, Measurement: s.Measurement, Checkpoint: record.Checkpoint{Size: s.Size, Root: s.Root}, Token: s.TokenDigest,
-		Key: binary.BigEndian.Uint64(s.KeyID[:]),
-	})
+	a.record.Attempts = append(a.record.Attempts, direct.AttemptOf(s, a.g.now()))
 	first := len(a.record.Attempts) == 1
 	if first {
 		a.trapUpload(true)
@@ -78,14 +72,8 @@ const oldestUnguarded = 30 * time.Second
 
 // noteOutcome ends the last attempt. A question makes one at a time.
 func (a *asking) noteOutcome(o client.Outcome) {
-	last := len(a.record.Attempts) - 1
-	attempt := &a.record.Attempts[last]
-	attempt.Outcomes++
-	attempt.Started, attempt.Unspent, attempt.Error = o.Started, o.Unspent, cause(o.Err)
-	// After an earlier attempt at the same seat, it may have been that one's token that started the answer.
-	again := slices.ContainsFunc(a.record.Attempts[:last], func(b record.Attempt) bool { return b.Seat == attempt.Seat })
-	if o.Started && !again && !a.finished {
-		a.g.wasAccepted(a, attempt.At, o.Seal.Token)
+	if attempts := a.record.Attempts; direct.EndAttempt(attempts, o, cause(o.Err)) && !a.finished {
+		a.g.wasAccepted(a, attempts[len(attempts)-1].At, o.Seal.Token)
 	}
 }
 
