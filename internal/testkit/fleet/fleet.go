@@ -90,6 +90,8 @@ func Run(t *testing.T, opts Options, story func(*Fleet)) {
 	defer guardAgainstEscapes(t)()
 	log := newServerLog(t)
 	defer log.close()
+	stalls := watchForStalls()
+	defer stalls.stop()
 	defer func() {
 		// Servers and nodes leave goroutines for the end of their process to stop. Those stay blocked, on a clock that has ended.
 		if p := recover(); p != nil && !strings.Contains(fmt.Sprint(p), "main bubble goroutine has exited") {
@@ -98,6 +100,7 @@ func Run(t *testing.T, opts Options, story func(*Fleet)) {
 	}()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(cmp.Or(opts.Start, time.Date(2027, 1, 11, 12, 0, 0, 0, time.UTC))))
+		stalls.tick()
 		f := &Fleet{T: t, Net: simnet.New(opts.Seed), Folder: provision.Folder(dir), opts: opts, log: log, random: rand.New(rand.NewPCG(opts.Seed, 1))}
 		defer f.close()
 		f.open()

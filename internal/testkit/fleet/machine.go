@@ -259,10 +259,7 @@ func (m *Machine) Pause() (resume func()) {
 }
 
 // Isolate cuts the machine off from all others, both ways, until heal is called. For other cuts, use the fleet's Net.
-func (m *Machine) Isolate() (heal func()) {
-	out, in := m.fleet.Net.Cut(m.Name, simnet.Any), m.fleet.Net.Cut(simnet.Any, m.Name)
-	return func() { out(); in() }
-}
+func (m *Machine) Isolate() (heal func()) { return m.fleet.Net.Isolate(m.Name) }
 
 // Ready returns what the server's /readyz would say.
 func (m *Machine) Ready() error {

@@ -1,6 +1,10 @@
 package simnet
 
-import "sync"
+import (
+	"maps"
+	"slices"
+	"sync"
+)
 
 // Cut lets nothing through from one machine to another until heal is called, and leaves the other direction as it is.
 // Either name may be Any. Cuts may overlap, and hold whatever SetPath says.
@@ -15,6 +19,42 @@ func (n *Network) Cut(from, to string) (heal func()) {
 	}
 	add(1)
 	return sync.OnceFunc(func() { add(-1) })
+}
+
+// Isolate cuts a machine off from all others, both ways, until heal is called.
+func (n *Network) Isolate(name string) (heal func()) {
+	out, in := n.Cut(name, Any), n.Cut(Any, name)
+	return func() { out(); in() }
+}
+
+// Degrade adds a path's delay, jitter, loss and duplicates to all that a machine sends and receives, until heal is called.
+func (n *Network) Degrade(name string, p Path) (heal func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.degraded[name] = p
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.degraded, name)
+	}
+}
+
+// withFaults returns a path as the faults in force make it.
+func (n *Network) withFaults(p Path, from, to *Machine) Path {
+	for _, name := range [...]string{from.name, to.name} {
+		if worse, degraded := n.degraded[name]; degraded {
+			p.Delay, p.Jitter, p.Loss, p.Duplicate = p.Delay+worse.Delay, p.Jitter+worse.Jitter, p.Loss+worse.Loss, p.Duplicate+worse.Duplicate
+		}
+	}
+	p.Cut = p.Cut || n.isCut(from, to)
+	return p
+}
+
+// Names returns that of every machine so far.
+func (n *Network) Names() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Sorted(maps.Keys(n.addrs))
 }
 
 func (n *Network) isCut(from, to *Machine) bool {

@@ -40,7 +40,8 @@ type Network struct {
 	addrs    map[string]netip.Addr // by name
 	machines map[netip.Addr]*Machine
 	paths    map[[2]string]Path
-	cuts     map[[2]string]int  // by sender and receiver
+	cuts     map[[2]string]int // by sender and receiver
+	degraded map[string]Path
 	pipes    map[*pipe]struct{} // those that a cut holds up
 	queues   map[string]queue   // by machine
 	watcher  func(Packet)
@@ -55,7 +56,7 @@ func New(seed uint64) *Network {
 	return &Network{
 		random: rand.New(rand.NewPCG(seed, 0)), addrs: map[string]netip.Addr{}, machines: map[netip.Addr]*Machine{},
 		paths: map[[2]string]Path{}, pipes: map[*pipe]struct{}{}, slowness: 1, onDemand: map[netip.Addr]chan struct{}{},
-		queues: map[string]queue{}, cuts: map[[2]string]int{},
+		queues: map[string]queue{}, cuts: map[[2]string]int{}, degraded: map[string]Path{},
 	}
 }
 
@@ -74,12 +75,11 @@ func (n *Network) SetPath(a, b string, p Path) {
 	n.deliverHeld()
 }
 
-func (n *Network) path(from, to *Machine) (p Path) {
-	if from != to {
-		p = n.pathSet(from, to)
-		p.Cut = p.Cut || n.isCut(from, to)
+func (n *Network) path(from, to *Machine) Path {
+	if from == to {
+		return Path{}
 	}
-	return p
+	return n.withFaults(n.pathSet(from, to), from, to)
 }
 
 func (n *Network) pathSet(from, to *Machine) Path {

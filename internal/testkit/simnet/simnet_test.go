@@ -120,3 +120,34 @@ func TestAnIdleMachinePutsOffItsPeriodicWork(t *testing.T) {
 		}
 	})
 }
+
+func TestACutOneWayAndAPauseHoldOnlyWhatTheyShould(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := simnet.New(1)
+		a, client, server := connect(t, n)
+		var atA, atB, ticks atomic.Int64
+		for conn, count := range map[net.Conn]*atomic.Int64{client: &atA, server: &atB} {
+			go func() {
+				for _, err := conn.Read(make([]byte, 1)); err == nil; _, err = conn.Read(make([]byte, 1)) {
+					count.Add(1)
+				}
+			}()
+		}
+		exchange := func(when string, want [3]int64) {
+			client.Write([]byte{0})
+			server.Write([]byte{0})
+			a.AfterFunc(time.Millisecond, func() { ticks.Add(1) })
+			if time.Sleep(time.Second); [3]int64{atA.Load(), atB.Load(), ticks.Load()} != want {
+				t.Errorf("%s: a has read %d, b %d, and %d timers have fired; want %v", when, atA.Load(), atB.Load(), ticks.Load(), want)
+			}
+		}
+		heal := n.Cut("a", "b")
+		exchange("cut from a to b", [3]int64{1, 0, 1})
+		heal()
+		exchange("healed", [3]int64{2, 2, 2})
+		a.SetPaused(true)
+		exchange("a is paused", [3]int64{2, 2, 2})
+		a.SetPaused(false)
+		exchange("a goes on", [3]int64{4, 4, 4})
+	})
+}
