@@ -26,7 +26,7 @@ ALONE = internal/operator/log internal/operator/ledger internal/audit/witness in
 
 # These packages compute for minutes on a simulated clock, so they give way to the tests that run in real time.
 SIMULATED = internal/phone/scenario internal/operator/log/consensus internal/phone/draw internal/phone/simulation internal/operator/ledger/sim \
-	internal/server/scenario/broken internal/server/scenario/gateway internal/server/scenario/path
+	internal/server/scenario/broken internal/server/scenario/gateway internal/server/scenario/path internal/testkit/fleet
 
 WORKLOADS ?= workloads
 # The longest come first, so that side by side they end soonest.
@@ -38,7 +38,7 @@ FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
 .PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments
-.PHONY: unit-alone unit-alone-log unit-alone-rest
+.PHONY: check simulate unit-alone unit-alone-log unit-alone-rest
 .PHONY: vllm e2e-vllm e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
 
 build: node
@@ -70,6 +70,13 @@ page:
 # Fetches the trained model, without which one test skips.
 model:
 	go run ./scripts/demo --fetch
+
+# The quick gate. It leaves out the race detector, the packages that take a minute or more even with -short, and most of the simulation.
+SLOW = e2e $(ALONE) $(SIMULATED) internal/operator/controller/plan deploy mobile
+check: lint
+	go test -short -p 8 $$(go list ./... | grep -v -e /e2e/ $(SLOW:%=-e blindlot/%$$))
+	go test ./internal/testkit/fleet -run 'AZonesServers|APowerLoss|IsRestored|EachRegion'
+	cd drill && go test -short ./check ./broken ./simulation/...
 
 test: lint cross unit e2e selftest broken
 
@@ -165,6 +172,17 @@ selftest:
 
 broken:
 	cd drill && go test -count=1 -timeout 60m ./broken
+	cd drill && go test -count=1 -timeout 60m ./simulation/broken
+
+# Plays seeded schedules on the whole simulated fleet, on all cores, or with SCHEDULE=FILE one that a failure has printed.
+# The schedule and the servers' log of each failure are kept in scratch/simulate.
+SEEDS ?= 64
+FIRST ?= 1
+simulate:
+	@mkdir -p scratch/simulate
+	cd drill && go test -count=1 -timeout 0 ./simulation $(if $(SCHEDULE),\
+		-run TestSchedule -v -artifacts -outputdir $(CURDIR)/scratch/simulate -schedule $(abspath $(SCHEDULE)),\
+		-run TestSeeds -seeds $(SEEDS) -first $(FIRST) -failures $(CURDIR)/scratch/simulate)
 
 # The scripts of open bugs. Some show only by chance, so this reports and never fails, and CI leaves it out. Needs Linux, root and what .ci/run installs.
 known:

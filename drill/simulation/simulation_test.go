@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/testkit/world"
+)
+
+var (
+	seeds    = flag.Uint64("seeds", 2, "how many seeds TestSeeds plays")
+	first    = flag.Uint64("first", 1, "the first of them")
+	schedule = flag.String("schedule", "", "a `file` with the schedule for TestSchedule")
+	failures = flag.String("failures", "", "a `folder` that gets the schedule and the servers' log of each seed that fails")
+)
+
+func TestMain(m *testing.M) { world.Main(m) }
+
+func TestSchedule(t *testing.T) {
+	if *schedule == "" {
+		t.Skip("it needs -schedule")
+	}
+	var s Schedule
+	if err := config.Load(*schedule, &s); err != nil {
+		t.Fatal(err)
+	}
+	Play(t, s)
+}
+
+// Each seed has a process of its own, so that a server's panic ends no other, and its schedule is still printed.
+func TestSeeds(t *testing.T) {
+	for seed := *first; seed < *first+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, dir := Draw(seed), t.TempDir()
+			file := filepath.Join(dir, "schedule.json")
+			if err := os.WriteFile(file, []byte(s.String()), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSchedule$", "-test.v", "-test.timeout=30m", "-test.artifacts", "-test.outputdir="+dir, "-schedule="+file)
+			cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+			out, err := cmd.CombinedOutput()
+			if err == nil {
+				t.Logf("%v of CPU\n%s", cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime(), out)
+				return
+			}
+			t.Errorf("%.4000s\nTo play it again: make simulate SCHEDULE=FILE, with this in the file:\n%s", out, s)
+			if kept := filepath.Join(*failures, fmt.Sprint(seed)); *failures != "" {
+				t.Log("kept in", kept, os.WriteFile(filepath.Join(dir, "output"), out, 0o600), os.RemoveAll(kept), os.CopyFS(kept, os.DirFS(dir)))
+			}
+		})
+	}
+}
