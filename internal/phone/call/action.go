@@ -27,6 +27,9 @@ type TakeToken struct {
 	Named bool
 }
 
+// Yield follows a refusal by a sender's busy seat. The driver may first let the sender's other requests end, and then reports Yielded.
+type Yield struct{}
+
 // SaveLead asks to store how far the wall clock is ahead. Report Device.SavedLead if that works.
 type SaveLead struct{ Lead time.Duration }
 
@@ -45,6 +48,7 @@ type step func(Time)
 func (Drop) action()           {}
 func (Compute) action()        {}
 func (TakeToken) action()      {}
+func (Yield) action()          {}
 func (SaveLead) action()       {}
 func (KeepEvidence) action()   {}
 func (ReviewEvidence) action() {}

@@ -266,6 +266,12 @@ func (c *Call) facts(now Time) question.Facts {
 	return f
 }
 
+// Yielded reports that the call has waited behind its sender's other requests.
+func (c *Call) Yielded(now Time) {
+	c.advanced = now.Steady
+	c.machine.Yielded(now.Steady)
+}
+
 // Reason returns why the call has not reached its goal so far.
 func (c *Call) Reason() error { return publicError(c.machine.Reason()) }
 

@@ -358,6 +358,9 @@ func (c *Call) fail(now Time, id question.ID, fault question.Fault) {
 	if (outage || fault.Cause == question.Busy && c.machine.Attempts() > 1) && c.device.asking > 1 {
 		c.device.routes.short = now.Wall
 	}
+	if fault.Cause == question.Busy && c.seat.seating.Daily && !c.answer.delivered {
+		c.enqueue(Yield{})
+	}
 	if fault.Cause != question.Offline && fault.Cause != question.Outdated && id != 0 {
 		c.requests.reached = true
 	}

@@ -73,6 +73,8 @@ type Details struct {
 	Checkpoint  Checkpoint `json:"checkpoint"`
 	Draws       int        `json:"draws"`    // seats that this call held, the first included
 	Attempts    int        `json:"attempts"` // times that this call sealed the question; resuming is none
+	// Advice is for the app's author. It is set if the request had to wait on this device behind its sender's others.
+	Advice string `json:"advice,omitempty"`
 	// Receipt lets anyone check the seat, the measurement and the checkpoint offline.
 	Receipt *Receipt `json:"-"`
 }
@@ -153,7 +155,6 @@ type asking struct {
 	*run
 	question call.Question
 	cancel   context.CancelFunc
-	leave    func()        // gives up its place at its sender's gate. It may be called twice
 	over     chan struct{} // closes when end returns
 	// reopen gives the question its seat back. It is nil unless the question is on record as answered.
 	reopen func(draw.Ending)
@@ -175,7 +176,7 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	if err != nil {
 		return nil, err
 	}
-	leave, err := c.gates.enter(ctx, cleaned)
+	pass, err := c.gates.enter(ctx, cleaned)
 	if err != nil {
 		return nil, err
 	}
@@ -187,13 +188,14 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	spec.Deadline, _ = ctx.Deadline()
 	ctx, cancel := context.WithCancel(ctx)
 
-	a := &asking{run: c.newRun(ctx), question: cleaned, cancel: cancel, leave: leave, over: make(chan struct{})}
-	a.wanted, a.forAnswer, a.content = true, true, &a.question.Content
+	a := &asking{run: c.newRun(ctx), question: cleaned, cancel: cancel, over: make(chan struct{})}
+	a.wanted, a.forAnswer, a.content, a.pass = true, true, &a.question.Content, pass
 	heard := c.askings.heard(cleaned)
 	c.askings.Store(a, nil)
 	var claim *call.Update
 	c.with(func(now call.Time) { a.call, claim = c.device.Ask(now, a.run, spec, cleaned, heard) })
 	if err := a.update(claim); err != nil {
+		pass.leave()
 		return nil, a.end(err, call.Ending{})
 	}
 	if stock := a.Stock(); stock.Empty && stock.FirstContact && !stock.Spare {

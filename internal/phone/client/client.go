@@ -83,6 +83,7 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	c.network = network{config: cfg, given: opts.Transport, now: c.now}
 	c.device.Allow(cfg.regions)
 	_, c.device.NoHeartbeats = opts.Transport.(interface{ HearsNoHeartbeats() })
+	c.gates.open = map[gateKey]*gate{}
 	c.refillers = map[pool.Tag]*wallet.Refiller{}
 	return c, nil
 }

@@ -17,7 +17,6 @@ import (
 // end records how a question ended, and returns the error for the app. e has all but the failure.
 func (a *asking) end(cause error, e call.Ending) error {
 	defer close(a.over)
-	defer a.leave()
 	defer a.client.askings.Delete(a)
 	defer a.with(a.call.Close)
 	defer a.cancel()

@@ -3,23 +3,29 @@ package client
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
-	"fmt"
+	"slices"
 	"sync"
 
 	"larchmere.example/blindlot/internal/phone/call"
 )
 
-// maxDaily is how many unnamed chat requests one sender may have in flight for a model.
-// They all go to one seat, which a batch job would otherwise close to other users.
-const maxDaily = 16
+// A sender's unnamed chat requests all go to one seat, which a batch job would close to other users. So they queue on the device.
+// The wait costs a request none of its patience. It ends only with the request's own deadline.
+
+const (
+	// maxDaily is how many of one sender's requests for a model may be in flight.
+	maxDaily = 16
+	// A gate that a busy seat has narrowed widens by one each time so many requests have ended.
+	widenEvery = 4
+)
 
 // SpreadAdvice tells the author of a busy app how to reach more seats than one.
-const SpreadAdvice = `a sender's unnamed chat requests all go to one node, 16 at a time: ` +
+const SpreadAdvice = `a sender's unnamed chat requests all go to one node, up to 16 at a time: ` +
 	`name each chat or item with the header Blindlot-Chat, or give each user their own "user"`
 
-// gates queue each sender's unnamed chat requests on the device, in the order in which they came.
-// A request waits here before it begins, so the wait costs it none of its patience, and it holds no token meanwhile.
+var errQueued = call.Errorf(call.Busy, "the request's time ran out in this device's queue, since %s", SpreadAdvice)
+
+// gates has a gate for each sender and model with any request in flight.
 type gates struct {
 	mu   sync.Mutex
 	open map[gateKey]*gate
@@ -30,46 +36,95 @@ type gateKey struct {
 	model  string
 }
 
+// A gate has requests waiting only while inFlight is at least width, which is at least 1.
 type gate struct {
-	inFlight chan struct{}
-	users    int // requests that are in flight or waiting
+	width, inFlight, ended int
+	waiting                []*pass
 }
 
-// enter waits until a question may begin. It returns the function that ends the question's flight.
-func (gs *gates) enter(ctx context.Context, q call.Question) (leave func(), _ error) {
+// A pass is one request's place at a gate. The nil pass is that of a question that needs none.
+type pass struct {
+	gates    *gates
+	key      gateKey
+	inFlight bool
+	admitted chan struct{}
+	// queued says that it has had to wait. Only the request's own goroutine uses it.
+	queued bool
+}
+
+// enter waits until a question may begin.
+func (gs *gates) enter(ctx context.Context, q call.Question) (*pass, error) {
 	if !q.Content.Daily() {
-		return func() {}, nil
+		return nil, nil
 	}
-	key := gateKey{q.Content.Sender(), q.Model}
-	g := gs.count(key, +1)
+	p := &pass{gates: gs, key: gateKey{q.Content.Sender(), q.Model}, admitted: make(chan struct{}, 1)}
+	p.change(func(g *gate) { g.waiting = append(g.waiting, p) })
+	if err := p.wait(ctx); err != nil {
+		p.leave()
+		return nil, call.Explain(err, ctx.Err())
+	}
+	return p, nil
+}
+
+// yield follows a busy seat's refusal. If other requests of the sender are in flight, they may be what keeps the seat busy.
+// The gate then narrows to their number, and this request waits at the head of the queue. yield reports whether it did.
+func (p *pass) yield(ctx context.Context) (waited bool, _ error) {
+	p.change(func(g *gate) {
+		if waited = p.inFlight && g.inFlight > 1; waited {
+			g.inFlight--
+			g.width, g.waiting, p.inFlight = g.inFlight, slices.Insert(g.waiting, 0, p), false
+		}
+	})
+	if !waited {
+		return false, nil
+	}
+	return true, p.wait(ctx)
+}
+
+func (p *pass) wait(ctx context.Context) error {
+	p.queued = p.queued || len(p.admitted) == 0
 	select {
-	case g.inFlight <- struct{}{}:
-		return sync.OnceFunc(func() {
-			<-g.inFlight
-			gs.count(key, -1)
-		}), nil
+	case <-p.admitted:
+		return nil
 	case <-ctx.Done():
-		gs.count(key, -1)
-		return nil, call.Explain(call.Wrap(call.Busy, fmt.Errorf("the request's time ran out in this device's queue, since %w", errSpread)), ctx.Err())
+		return errQueued
 	}
 }
 
-var errSpread = errors.New(SpreadAdvice)
+// leave gives up the request's place, in flight or in the queue.
+func (p *pass) leave() {
+	if p == nil {
+		return
+	}
+	p.change(func(g *gate) {
+		if !p.inFlight {
+			g.waiting = slices.DeleteFunc(g.waiting, func(other *pass) bool { return other == p })
+			return
+		}
+		p.inFlight = false
+		g.inFlight--
+		if g.ended++; g.ended%widenEvery == 0 {
+			g.width = min(g.width+1, maxDaily)
+		}
+	})
+}
 
-// count changes the number of a gate's users, and keeps the gate for as long as it has any.
-func (gs *gates) count(key gateKey, change int) *gate {
+// change changes the pass's gate, and then admits as many requests as there is room for.
+func (p *pass) change(change func(*gate)) {
+	gs := p.gates
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
-	if gs.open == nil {
-		gs.open = map[gateKey]*gate{}
-	}
-	g := gs.open[key]
+	g := gs.open[p.key]
 	if g == nil {
-		g = &gate{inFlight: make(chan struct{}, maxDaily)}
-		gs.open[key] = g
+		g = &gate{width: maxDaily}
+		gs.open[p.key] = g
 	}
-	if g.users += change; g.users == 0 {
-		delete(gs.open, key)
+	for change(g); g.inFlight < g.width && len(g.waiting) > 0; g.waiting = g.waiting[1:] {
+		g.inFlight++
+		g.waiting[0].inFlight = true
+		g.waiting[0].admitted <- struct{}{}
 	}
-	return g
+	if g.inFlight == 0 {
+		delete(gs.open, p.key)
+	}
 }

@@ -21,6 +21,7 @@ type run struct {
 	call   *call.Call
 	// content is that of the call's question, or nil if it has none.
 	content *draw.Content
+	pass    *pass // the question's, until the run is over
 	began   time.Time
 	// inStorage is how long its updates have taken.
 	inStorage time.Duration
@@ -67,6 +68,7 @@ func (r *run) with(use func(call.Time)) {
 
 // drive performs the call's actions until it is done, or its context ends.
 func (r *run) drive() error {
+	defer r.pass.leave()
 	defer r.dropAll()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -86,6 +88,12 @@ func (r *run) drive() error {
 			action()
 		case call.TakeToken:
 			r.takeToken(action)
+		case call.Yield:
+			if waited, err := r.pass.yield(r.ctx); err != nil {
+				r.call.Abort(err)
+			} else if waited {
+				r.with(r.call.Yielded)
+			}
 		case call.SaveLead:
 			r.saveLead(action.Lead)
 		case call.KeepEvidence:

@@ -50,7 +50,6 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 	a.stream = s
 	go func() {
 		s.outcome = a.pursue()
-		a.leave()
 		s.pieces.close()
 		close(s.stopped)
 	}()
@@ -80,6 +79,9 @@ func (s *Stream) start() {
 	a := s.asking
 	head, _ := a.call.Response()
 	s.Details = newDetails(a.call.Destination())
+	if a.pass != nil && a.pass.queued {
+		s.Advice = SpreadAdvice
+	}
 	s.Status = head.Status
 	s.ContentType = head.Header.Get("content-type")
 	s.hearing.said = a.question.Said

@@ -2,8 +2,10 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -52,6 +54,12 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 		p.receipts.keep(id, details)
 		out.setHeader("Blindlot-Seat", strconv.FormatUint(uint64(details.Seat), 10))
 		out.setHeader("Blindlot-Measurement", details.Measurement)
+		if details.Advice != "" {
+			out.setHeader("Blindlot-Advice", details.Advice)
+			p.advised.Do(func() {
+				fmt.Fprintln(cmp.Or(p.Notices, io.Discard), "Requests are waiting in a queue, since", details.Advice)
+			})
+		}
 		if details.Pool != "" {
 			out.setHeader("Blindlot-Pool", details.Pool)
 		}

@@ -5,9 +5,11 @@
 package proxy
 
 import (
+	"io"
 	"net/http"
 	"path"
 	"strconv"
+	"sync"
 
 	"larchmere.example/blindlot/internal/phone/openai"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -29,12 +31,15 @@ type Options struct {
 	Key string
 	// Account is told of JWTs that the owner's programs send as their API key.
 	Account *Account
+	// Notices takes a line, once, if a sender's requests have to queue.
+	Notices io.Writer
 }
 
 type proxy struct {
 	Options
 	client   Client
 	receipts receipts
+	advised  sync.Once
 }
 
 // Handler returns the API.

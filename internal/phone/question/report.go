@@ -281,3 +281,9 @@ func (m *Machine) Full(now time.Time) {
 	m.seat.strikes = 0
 	m.backOff = backOff{progress: now, until: now.Add(fullPause)}
 }
+
+// Yielded reports that the question has waited on the device since its seat was busy. It tries that seat again, with all its patience.
+func (m *Machine) Yielded(now time.Time) {
+	m.seat.leaving, m.seat.busySince = false, now
+	m.backOff.until, m.backOff.progress, m.wake = now, now, now
+}

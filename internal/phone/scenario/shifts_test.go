@@ -113,3 +113,39 @@ func TestAVictimIsNotPushedIntoAnotherShift(t *testing.T) {
 		}
 	})
 }
+
+func TestSendersFollowEachChangeOfShiftForNothingAndAtNoOtherTime(t *testing.T) {
+	simulateNight(t, func(t *testing.T, p *phone, _ *fabrictest.Fabric, n night) {
+		const senders = 60
+		var seats [senders]uint32
+		// ask has each sender ask, and returns how many have changed seats, and how many are at the night's.
+		ask := func(at time.Duration) (moved, nightly int) {
+			n.sleepUntil(at)
+			for sender := range senders {
+				c := p.unnamedChat()
+				c.options = message{"user": fmt.Sprint(sender), "model": "chat"}
+				p.fillWallet()
+				seat := c.mustSay("Hi").Seat
+				if seat != seats[sender] {
+					moved++
+				}
+				if seats[sender] = seat; n.has(seat) {
+					nightly++
+				}
+			}
+			return moved, nightly
+		}
+		_, stay := ask(-3 * time.Hour)
+		if moved, nightly := ask(time.Hour); moved != senders-stay || nightly != senders {
+			t.Errorf("%d senders were at the night's seats already, %d moved, and %d are there now", stay, moved, nightly)
+		}
+		// The shift grows from 10 seats to 50, so each moves with a chance of four in five.
+		if moved, nightly := ask(9 * time.Hour); moved != senders-nightly || moved < binomialQuantile(senders, 0.8, 1e-7) {
+			t.Errorf("in the morning %d moved, and %d are at the night's seats", moved, nightly)
+		}
+		if moved, _ := ask(10 * time.Hour); moved > 0 {
+			t.Errorf("an hour later %d moved", moved)
+		}
+		p.wantRedraws(0)
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -271,6 +273,91 @@ func TestARequestWhoseTimeRunsOutInItsSendersQueueIsToldHowToSpreadTheLoad(t *te
 		}
 		if err := p.batch(1, 5*time.Second, "")[0]; blindlot.CodeOf(err) != blindlot.Busy || !strings.Contains(err.Error(), client.SpreadAdvice) {
 			t.Errorf("got %v", err)
+		}
+	})
+}
+
+// A node with two slots refuses most of the sixteen. They wait for their sender's others, and none pays to move.
+func TestABatchJobFinishesAtASeatThatHasRoomForFewerThanSixteen(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		var running atomic.Int32
+		slow := slowEngine(new(atomic.Int32))
+		f.Engine = func(ctx context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			defer running.Add(-1)
+			if running.Add(1) > 2 {
+				return problem.Busy
+			}
+			return slow(ctx, q, write)
+		}
+		p.fillWalletWith(400)
+		within(t, 110*10*time.Second, func() {
+			if err := errors.Join(p.batch(100, 0, "")...); err != nil {
+				t.Errorf("the items got %.500v", err)
+			}
+		})
+		p.wantRedraws(0)
+	})
+}
+
+func TestTheProxyTellsABatchJobHowToSpreadItsLoad(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = slowEngine(new(atomic.Int32))
+		p.fillWalletWith(40)
+		var (
+			notices strings.Builder
+			advised atomic.Int32
+			job     sync.WaitGroup
+		)
+		handler := proxy.Handler(p.Client, proxy.Options{Key: "key", Notices: &notices})
+		for n := range 20 {
+			job.Go(func() {
+				req, reply := httptest.NewRequest(http.MethodPost, "http://localhost"+chat.Path, bytes.NewReader(chatOf("", fmt.Sprint(n)))), httptest.NewRecorder()
+				req.Header.Set("Authorization", "Bearer key")
+				if handler.ServeHTTP(reply, req); reply.Header().Get("Blindlot-Advice") == client.SpreadAdvice {
+					advised.Add(1)
+				}
+			})
+		}
+		if job.Wait(); advised.Load() != 4 || strings.Count(notices.String(), client.SpreadAdvice) != 1 {
+			t.Errorf("%d answers had the advice, and the proxy wrote %q", advised.Load(), notices.String())
+		}
+	})
+}
+
+func TestOverlappingUnnamedChatsEachKeepTheirSecret(t *testing.T) {
+	for chats, kept := range map[int]int{256: 256, 257: 256} {
+		t.Run(fmt.Sprint(chats), func(t *testing.T) {
+			simulateGuesses(t, longAnswer, func(t *testing.T, p *guessedProxy) {
+				bobs := sender{fields: message{"user": "bob"}}
+				bobsSecret, secrets, same := p.secretOf(bobs, "Hello"), map[int][32]byte{}, 0
+				for n := range chats {
+					secrets[n] = p.secretOf(sender{}, fmt.Sprint("chat ", n))
+				}
+				for n := chats - 1; n >= 0; n-- {
+					if p.secretOf(sender{}, fmt.Sprint("chat ", n), longAnswer, "and?") == secrets[n] {
+						same++
+					}
+				}
+				if same != kept || p.secretOf(bobs, "Hello", longAnswer, "and?") != bobsSecret {
+					t.Errorf("%d of %d chats kept their secrets, or another user's lost its", same, chats)
+				}
+			})
+		})
+	}
+}
+
+// Only so many chats keep their bundles. Any other fetches its seat's again.
+func TestAChatWhoseBundleWasPushedOutKeepsItsSeatAndItsSecret(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		in, c := watchEngine(f), p.chat()
+		c.mustSay("first")
+		for n := range 300 {
+			p.fillWallet()
+			p.chat().mustSay(fmt.Sprint(n))
+		}
+		c.mustSay("second")
+		if asked := in.take(); asked[301].Seat != asked[0].Seat || asked[301].Chat != asked[0].Chat || p.freeDraws() != 301 {
+			t.Errorf("it went from seat %d to %d, or lost its secret", asked[0].Seat, asked[301].Seat)
 		}
 	})
 }
