@@ -2,6 +2,7 @@ package blindlot_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -67,8 +68,10 @@ func ExampleClient_RoundTrip() {
 
 	// Give this HTTP client to an OpenAI SDK. The field "user" never leaves the device.
 	httpClient := &http.Client{Transport: client}
-	resp, err := httpClient.Post("https://blindlot.invalid/v1/chat/completions", "application/json",
+	ctx := blindlot.WithChat(context.Background(), rand.Text()) // Keep one name for all of a chat's turns and retries.
+	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "https://blindlot.invalid/v1/chat/completions",
 		strings.NewReader(`{"user": "ann", "messages": [{"role": "user", "content": "Hello"}]}`))
+	resp, err := httpClient.Do(req)
 	if err != nil {
 		fmt.Println(blindlot.CodeOf(err).Advice())
 		return

@@ -3,7 +3,7 @@
 The [README](../README.md#known-issues) lists the open bugs, and [a page](../docs/known-issues.md) the limits that no fix can remove. They were one list, in which a reader could not tell what is worth waiting for.
 
 A fault counts as a limit only if removing it would break a promise, or it lies in a program that we cannot change. A failed attempt, or a fix that we chose not to build, leaves it a bug.
-A fault that breaks a promise stays in the README even with a proof, as the unnamed chats do. A model did the sorting, from the journal's arguments, and a second one checked it.
+A fault that breaks a promise stays in the README even with a proof. A model did the sorting, from the journal's arguments, and a second one checked it.
 
 Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script is in `e2e/known/testdata`.
 
@@ -32,15 +32,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | An orientation outside EXIF | `photo.AnOrientationOutsideEXIFIsDropped` | [Not tried](bugs/orientation-outside-exif.md) |
 | An MP3 inside a WAV | `model.AnMP3InsideAWAVIsCalledTooShort` | [Not tried](bugs/mp3-inside-wav.md) |
 | Two kinds of media | `photo.AnMP3InFreeFormatIsRefused`, `photo.ABitmapThatWrapsAPNGIsRefused` | [The rest of a fix](bugs/odd-media-files.md) |
-| A seat breaks off openings | `draw.ASeatThatBreaksOffUnnamedOpeningsKeepsWhicheverGoesOn`, `scenario.AVictimsFewLaterTurnsGoToSeatsThatBreakOffOpenings` | [Proof and attempts](unnamed-chats.md) |
-| A regenerated turn visits other seats | `scenario.ARegeneratedSecondTurnGoesToChatsThatOpenedAlikeSince` | [The rest of a fix](bugs/regenerated-turn-visits-old-seats.md) |
-| A regenerated later turn does too | `scenario.ARegeneratedThirdTurnGoesToChatsThatBeganAlike` | [Not tried](bugs/regenerated-turn-visits-old-seats.md) |
-| Chats with notes join | `scenario.ChatsWithAButtonAndNotesJoinOnOneSeat` | [Not tried](bugs/noted-chats-join-on-one-seat.md) |
-| A reminder or a record parts a chat | `scenario.AnExtraMessageOfTheUsersPartsAChatWhoseLastAnswerDoesNotComeBack` | [Not tried](bugs/extra-message-parts-or-joins-chats.md) |
-| A foreseen text attracts older chats | `scenario.ASeatThatGivesWhatTheAppKeepsAttractsChatsThatOpenedEarlier` | The cost of that fix |
-| The app writes for the assistant | `scenario.MessagesThatTheAppWritesForTheAssistantPartOrJoinChats` | [The rest of a fix](bugs/extra-message-parts-or-joins-chats.md) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
-| Chats that are alike | `scenario.ChatsThatAreAlikeInAllButAnEditedAnswerSwapSeats`, `scenario.AnUnnamedChatEndsTheRetryTieOfAnIdenticalOne`, `scenario.AWindowWithAChangingSystemMessageDrawsAgain` | [Proofs, and one attempt](unnamed-chats.md#the-smaller-cases) |
 | An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
 | A document that is all UTF-8 | `chat.OtherDocumentsThatAreAllUTF8KeepTheirMetadata` | [The rest of a fix](bugs/svg-passes-as-text.md) |
 | GPUs' reference values | `platform.AGPUPassesWithAnyMeasurement`. None for NVSwitches | Not built |
@@ -50,8 +42,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | The relays' old backup | `provision.TheRelaysOldBackupLetsARemovedRelayReachTheOthers` | [The rest of a fix](bugs/old-backup-passes-in-silence.md) |
 | An empty key set | `account.AnEmptySetWithdrawsNoKey` | [Choice](bugs/stale-key-set-outlives-a-failed-write.md) |
 | Keys on a failing disk | `account.ADiskThatNeitherWritesNorDeletesBringsBackAWithdrawnKey`, `keys.AnEndedKeyStaysOnAHungDisk` | The rest of [two](bugs/stale-key-set-outlives-a-failed-write.md) [fixes](bugs/hung-disk-keeps-gateway-from-keys.md) |
-| A button is refused | `scenario.AnUnnamedButtonThatIsStoppedNowAndThenIsRefused`, `scenario.AnUnnamedButtonThatKeepsFailingIsRefusedForADay` | [Four options](bugs/stops-use-up-redraws.md) |
-| A repeated second turn | `scenario.AnUnnamedChatThatRetriedItsOpeningPaysToRepeatItsSecondTurn` | [Unnamed chats](unnamed-chats.md) |
 | Two regions of three fail | `simulation.AChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer` | [The simulation](phone-simulation.md) |
 | An overdraft meets a dead seat | `simulation.AChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed` | [The simulation](phone-simulation.md) |
 | Two regions' silent issuers | `simulation.AChatRunsOutOfTimeAtTwoRegionsSilentIssuers` | [Choice](bugs/rare-strandings.md) |
@@ -125,7 +115,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A platform that is cut off | [It looks like a log that is down](bugs/cut-off-platform-starts-revoked-release.md) | `platform.ACutOffPlatformStartsAReleaseThatWasJustRevoked` |
 | `--fleet-down` | There is nothing to compare with | |
 | Earlier releases | Their programs are out of our hands. For heartbeats there is [a proof](bugs/heartbeats-show-the-release.md) | `issuer.APhoneThatNamesNoReserveGetsNoneAfterAFullDay`, `gateway.ARelayTellsAnOldNodeByItsHeartbeats` |
-| Users who count as one sender | [Each further cache key would buy a draw](who-gets-the-secret.md), and a forged subject looks like a true one | `scenario.TheSeatConfirmsAGuessByAUserWithOnlyAnotherCacheKey` |
+| Users who count as one sender | [Each further cache key would buy a draw](who-gets-the-secret.md), and a forged subject looks like a true one | |
 | A question that waited for tokens | [It cannot leave sooner](bugs/timing-ties-an-account.md) | `scenario.AQuestionThatWaitedForTokensFollowsThem` |
 
 The threat model states the other limits that have such a test, so the page no longer repeats them: a stolen log key, a burst at the floor, a seat moved to a later release, a copy of a device's storage, the proxy's port, and the answers that end with a node.
