@@ -167,6 +167,17 @@ func TestAProcessEndsWhenItsCloneJoins(t *testing.T) {
 	r.remembers(tokens)
 }
 
+func TestAReplicaOfAnotherFleetSaysSo(t *testing.T) {
+	r := start(t, 1)
+	for _, replica := range r.replicas {
+		replica.Stop()
+	}
+	a := r.replicas[0]
+	a.Manifests = ledgertest.NewLog(listing(first))
+	a.Start()
+	r.awaitUnready(a, "another fleet's")
+}
+
 // startInLifeZero returns a shard as release 3c689641 leaves it.
 func startInLifeZero(t *testing.T, size int) (*rig, manifest.LedgerEpoch) {
 	r, e := startSized(t, size)

@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
 // Status is what a replica tells an operator.
@@ -118,9 +119,15 @@ func (s *server) ready() error {
 			return fmt.Errorf("%s and this replica have different digest key files", peer.Name)
 		}
 	}
+	logged := status.Life
+	if m, _ := s.manifests.Latest(); m != nil {
+		logged = lives.Of(m, status.Shard).Number
+	}
 	switch trouble := s.store.trouble(); {
 	case trouble != nil:
 		return trouble
+	case status.State == founding.Applying && logged < status.Life:
+		return fmt.Errorf("waiting for the log to show life %d of the shard, and not life %d: if the shard's data folders are another fleet's, empty them", status.Life, logged)
 	case status.State == founding.Applying:
 		return fmt.Errorf("waiting to copy %s, or for the log to found a new life of the shard", status.Awaited())
 	case !status.Voting && status.Life == 0:

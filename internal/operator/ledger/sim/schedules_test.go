@@ -243,6 +243,36 @@ func (w *world) troubleLog(*place) {
 
 func (w *world) rotate(*place) { w.log.rotating = w.log.rotating || w.chance(0.5) }
 
+// fork tries to split five replicas into two quorums, by a meeting of faults that is too rare for chance. B's first process runs on,
+// and E never hears of its successor. A then starts through C, D and E, and afterwards reaches only E and that first process.
+func (w *world) fork() {
+	w.begin(lives.Unborn)
+	w.awaitAll()
+	only := func(place int) *process { return w.in(w.places[place])[0] }
+	startBeside := func(place, unreached int) *process {
+		w.places[place].cut = 1 << unreached
+		p := w.start(w.places[place], newDisk(w.rand))
+		if !w.within(patience, p.replica.Voting) {
+			w.fail("stuck: %s does not join", p)
+		}
+		w.places[place].cut = 0
+		return p
+	}
+	firstB, c, d, e := only(1), only(2), only(3), only(4)
+	w.aloof, firstB.side = 1, 1
+	w.pass(second)
+	secondB := startBeside(1, 4)
+	only(0).kill()
+	a := startBeside(0, 1)
+	w.aloof, a.side, e.side = 0, 1, 1
+	w.pass(3 * second)
+	token := w.newToken(w.log.public().inUse)
+	if !w.try(token, nil, []*process{secondB, c, d}).accepted {
+		w.fail("stuck: the later quorum accepts no token")
+	}
+	w.try(token, nil, []*process{a, firstB, e})
+}
+
 // mild has rounds of planned stops, pauses and partitions that all end within ten seconds, on any number of replicas at once.
 // Between the rounds, a minority may lose anything. Tokens from before it all must still be accepted.
 func (w *world) mild() {

@@ -34,7 +34,7 @@ func TestSchedules(t *testing.T) {
 	} {
 		for shape, size := range []string{core.Three: "three", core.Five: "five"} {
 			t.Run(kind.name+"/"+size, func(t *testing.T) {
-				total := playSchedules(t, core.Shape(shape), kind.play)
+				total := playSchedules(t, core.Shape(shape), *schedules, kind.play)
 				t.Logf("%d schedules: %+v", *schedules, total)
 				if *schedules >= 100 && !t.Failed() && (total.accepts < total.attempts/20 || kind.idle(total)) {
 					t.Error("the schedules do too little to show anything")
@@ -42,9 +42,10 @@ func TestSchedules(t *testing.T) {
 			})
 		}
 	}
+	t.Run("fork", func(t *testing.T) { playSchedules(t, core.Five, min(*schedules, 20), (*world).fork) })
 }
 
-func playSchedules(t *testing.T, shape core.Shape, play func(*world)) (total stats) {
+func playSchedules(t *testing.T, shape core.Shape, count uint64, play func(*world)) (total stats) {
 	var story func(string, ...any)
 	if *schedules == 1 {
 		story = t.Logf
@@ -56,7 +57,7 @@ func playSchedules(t *testing.T, shape core.Shape, play func(*world)) (total sta
 	)
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for n := next.Add(1); n <= *schedules && !t.Failed(); n = next.Add(1) {
+			for n := next.Add(1); n <= count && !t.Failed(); n = next.Add(1) {
 				seed := *firstSeed + n - 1
 				w := newWorld(shape, seed, story)
 				if play(w); w.err != nil && strings.Contains(w.err.Error(), *until) {

@@ -38,7 +38,7 @@ var weakenings = []struct {
 	{"a start copies one peer fewer", "wild", twice, []edit{{"core/join.go", "	if quorum == 0 {\n", "	if quorum == 0 && copied.size() != r.config.Shape.Quorum()-1 {\n"}}},
 	{"a starting replica grants", "wild", twice, []edit{{"core/lifezero.go", "!r.state.Damaged && r.lifeZeroGoesOn()", "(r.state.Life > 0 || !r.state.Damaged && r.lifeZeroGoesOn())"}}},
 	{"grants need not agree", "wild", twice, []edit{{"core/join.go", "	if quorum == 0 {\n", "	if quorum == 0 && copied.size() < r.config.Shape.Quorum() {\n"}}},
-	{"a run takes only its peers' own runs from their vectors", "wild/five", twice, []edit{{"core/join.go", "vector, p.next = highest(vector, p.grant), Copy", "vector[i], p.next = p.grant[i], Copy"}}},
+	{"a run takes only its peers' own runs from their vectors", "fork", twice, []edit{{"core/join.go", "vector, p.next = highest(vector, p.grant), Copy", "vector[i], p.next = p.grant[i], Copy"}}},
 	{"a grant leaves out what is not yet written", "wild", twice, []edit{{"core/serve.go", "reply.Batches = tail", "_ = tail"}}},
 	{"a journal that is being written again passes for whole", "wild", twice, []edit{{"core/cache.go", "r.writing = nil; r.takenWhole", "r.writing = nil; true"}}},
 	{"a copy from memory goes on where an earlier one ended", "wild", twice, []edit{{"core/serve.go", "p.promise.writer = r.random()", "p.promise.writer = 2"}}},
