@@ -145,9 +145,6 @@ func publishApproval(fs *flag.FlagSet) operatorFunc {
 		if err := config.Load(args[0], &p); err != nil {
 			return err
 		}
-		if err := awaitNewLedger(ctx, op); err != nil {
-			return err
-		}
 		err := guard.give(ctx, func(g api.Guard) (api.Effect, error) {
 			return inTime(ctx, op.Approve, api.ApprovalOrder{Approval: p.Approval, Guard: g})
 		})

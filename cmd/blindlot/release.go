@@ -50,9 +50,6 @@ func publishCommand(fs *flag.FlagSet) operatorFunc {
 		if len(binary) == 0 || len(binary) > api.MaxBinary {
 			return fmt.Errorf("%s: a node binary has from 1 byte to 1 GiB", *binaryPath)
 		}
-		if err := awaitNewLedger(ctx, op); err != nil {
-			return err
-		}
 		ctx, cancel := context.WithTimeout(ctx, 3*orderTimeout)
 		defer cancel()
 		nodeConfig, err := releaseConfig(ctx, op, *pool, *configPath)

@@ -219,6 +219,9 @@ func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, has
 	for said := ""; ctx.Err() == nil; time.Sleep(time.Second) {
 		err := within(10*time.Second, publish)
 		if err == nil {
+			err = within(10*time.Second, c.FoundLives)
+		}
+		if err == nil {
 			if unwell := within(5*time.Second, c.AwaitHealthy); unwell != nil && ctx.Err() == nil {
 				noteUp(unwell.Error())
 			}

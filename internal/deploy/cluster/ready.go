@@ -18,7 +18,6 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
-	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
@@ -58,16 +57,11 @@ func (c *Cluster) PublishFirst(ctx context.Context, binaryFile string, nodeConfi
 	return nil
 }
 
-// awaitLog returns the controller's status. A new fleet's ledger must vote before anything is logged, so it waits for that too.
+// awaitLog returns the controller's status.
 func (c *Cluster) awaitLog(ctx context.Context) (api.Status, error) {
 	status, err := c.operator.Status(ctx)
 	if err != nil {
-		err = fmt.Errorf("waiting for the log: %w", err)
-	} else if len(status.Releases) == 0 {
-		err = Await(ctx, func() error { return ledger.AllVote(ctx, c.operator.Identity, c.operator.Config.Ledgers) })
-	}
-	if err != nil {
-		err = errors.Join(err, c.AllReady())
+		err = errors.Join(fmt.Errorf("waiting for the log: %w", err), c.AllReady())
 	}
 	return status, err
 }

@@ -95,11 +95,7 @@ func (c *certifier) config(m topology.Machine) any {
 		}
 	case mtls.Ledger:
 		c.checkReplicaHost(m, uint64(m.Generation))
-		spenders := c.topology.In(m.Region).SpenderZones()
-		return ledger.Config{
-			Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, DigestKeys: c.digestKeys(m), Mirror: follow,
-			SpenderZones: spenders, Vouchers: uint16(len(spenders)/2 + 1),
-		}
+		return ledger.Config{Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, DigestKeys: c.digestKeys(m), Mirror: follow}
 	case mtls.Log:
 		c.checkReplicaHost(m, logGeneration(m))
 		c.writeJSON(machineFile(m.Name, serve.AdditionsFile), controller.Naming{NamesKey: c.give(m, NamesKeyFile, c.namesKey)})

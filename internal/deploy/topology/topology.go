@@ -287,15 +287,6 @@ func (t *Topology) Replicas(shard uint16) []Machine {
 	return list
 }
 
-// SpenderZones returns the zone of each gateway and issuer, by name.
-func (t *Topology) SpenderZones() map[string]string {
-	zones := map[string]string{}
-	for _, m := range slices.Concat(t.With(mtls.Gateway), t.With(mtls.Issuer)) {
-		zones[m.Name] = m.Zone
-	}
-	return zones
-}
-
 // SeatCount is the number of seats that the platforms serve.
 func (t *Topology) SeatCount() (n int) {
 	for _, m := range t.Machines {

@@ -2,7 +2,6 @@ package topology
 
 import (
 	"encoding/json"
-	"maps"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -135,17 +134,6 @@ func TestZonesGetEqualSeats(t *testing.T) {
 			}
 			if a, b, c := byZone[ZoneName(1)], byZone[ZoneName(2)], byZone[ZoneName(3)]; a+b+c != seats || max(a, b, c) > min(a, b, c)+1 {
 				t.Errorf("%d seats on %d platforms: %v", seats, platforms, byZone)
-			}
-		}
-	}
-}
-
-func TestAStandardFleetThatLosesAZoneHasSpendersInTwoOthers(t *testing.T) {
-	for gateways := 2; gateways <= 5; gateways++ {
-		for issuers := 2; issuers <= 5; issuers++ {
-			spenders := Standard("f", Size{Seats: 3, Gateways: gateways, Issuers: issuers}).SpenderZones()
-			if zones := slices.Compact(slices.Sorted(maps.Values(spenders))); len(spenders) != gateways+issuers || len(zones) != 3 {
-				t.Errorf("%d gateways and %d issuers: %v", gateways, issuers, spenders)
 			}
 		}
 	}

@@ -25,12 +25,11 @@ const (
 	askAllEvery = 10
 )
 
-// ledgerReports is what spenders and ledger replicas have told this replica of the log. It is safe for concurrent use.
+// ledgerReports is what servers have told this replica of the log about their shards. It is safe for concurrent use.
 type ledgerReports struct {
 	mu sync.Mutex
-	// shards has what each gateway and issuer last said of its config, and void the epoch that each replica last called void, by name.
+	// shards has what each gateway and issuer last said of its config, by name.
 	shards map[string]manifest.ShardMembers
-	void   map[string]uint32
 }
 
 func (r *ledgerReports) noteShards(spender string, known manifest.ShardMembers) {

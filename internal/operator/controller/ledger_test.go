@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"larchmere.example/blindlot/internal/operator/ledger/core"
-	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -78,20 +76,4 @@ func TestASpenderThatKnewEveryShardIsAskedAgain(t *testing.T) {
 	if asked[mtls.Gateway] != 2 || asked[mtls.Issuer] != 2*askAllEvery {
 		t.Errorf("the rounds asked %v", asked)
 	}
-}
-
-func TestAReplacementIsListedUntilItsShardIsRetired(t *testing.T) {
-	onCalendar(t, func(c *calendar) {
-		both := replacements.List{{Shard: 0, Name: "a", Machine: core.Machine{Generation: 1}}, {Shard: 1, Name: "b", Machine: core.Machine{Generation: 2}}}
-		wantAfter := func(d time.Duration, want replacements.List) {
-			c.t.Helper()
-			if c.pass(d); !slices.Equal(replacements.In(c.m), want) {
-				c.t.Fatalf("got %v, want %v", replacements.In(c.m), want)
-			}
-		}
-		c.l.cfg.Controller.Shards = []uint16{1}
-		replacements.Set(c.m, both)
-		wantAfter(25*time.Hour, both)
-		wantAfter(72*time.Hour, both[1:])
-	})
 }

@@ -77,7 +77,13 @@ func (l *leader) hearReplica(m *manifest.Manifest, name string, report founding.
 		w.speakers = map[string]speaker{}
 	}
 	w.speakers[name] = speaker{report.Shard, report.Place, now}
-	return w.shard(report.Shard).Hear(now, lives.Of(m, report.Shard), report), nil
+	life := lives.Of(m, report.Shard)
+	answer := w.shard(report.Shard).Hear(now, life, report)
+	// A voter that this leader does not hear may still make a quorum with the one that it would ask to seal.
+	if reach, miss := w.tally(report.Shard, now); reach > miss && life.Origin != lives.Ending {
+		answer.Seal = false
+	}
+	return answer, nil
 }
 
 // knownShards returns those of shardsOf, and any others whose replicas report. A shard has a life before it is meant to get epochs.

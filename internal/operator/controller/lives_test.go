@@ -13,7 +13,6 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/founding"
-	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -86,14 +85,16 @@ func withShards(t *testing.T, n int, story func(ledgerStory)) {
 func (s ledgerStory) run(d time.Duration) {
 	for range d / founding.ReportEvery {
 		time.Sleep(founding.ReportEvery)
-		var stopped []uint16
+		var said api.Report
 		for id, shard := range s.shards {
 			if shard.report(s.t, s.l, s.m, uint16(id)); shard.down || shard.cutOff || !shard.voting {
-				stopped = append(stopped, uint16(id))
+				said.StoppedShards = append(said.StoppedShards, uint16(id))
+			} else {
+				said.VotingShards = append(said.VotingShards, uint16(id))
 			}
 		}
 		for gateway := range 3 {
-			s.l.shards.noteGateway(health.Gateway{Name: fmt.Sprint(gateway)}, stopped)
+			s.l.shards.noteGateway(fmt.Sprint(gateway), said)
 		}
 		s.change(func(d *draft) { s.l.followSchedule(s.t.Context(), d) })
 	}

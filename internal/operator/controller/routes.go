@@ -22,8 +22,6 @@ func (c *controller) routes() http.Handler {
 	route("POST", "source", lead(c, (*leader).source), mtls.Platform)
 	route("POST", "report", lead(c, (*leader).report), mtls.Gateway)
 	route("POST", "replica", lead(c, (*leader).replica), mtls.Ledger)
-	route("POST", "void", lead(c, (*leader).void), mtls.Ledger)
-	route("POST", "replacement", lead(c, (*leader).replacement), mtls.Ledger)
 	route("POST", "directory", lead(c, (*leader).directory), mtls.Gateway, mtls.Operator)
 	route("POST", "release", lead(c, (*leader).release), mtls.Platform, mtls.Operator)
 	route("POST", "status", lead(c, (*leader).status), mtls.Operator)
@@ -39,7 +37,7 @@ func (c *controller) routes() http.Handler {
 	route("POST", "approve", lead(c, (*leader).approve), mtls.Operator)
 	route("POST", "root", lead(c, (*leader).publishRoot), mtls.Operator)
 	route("POST", "restate", lead(c, (*leader).restate), mtls.Operator)
-	route("GET", "knows-pools", func(http.ResponseWriter, *http.Request) {}, mtls.Operator)
+	route("GET", "knows-pools", func(http.ResponseWriter, *http.Request) {}, mtls.Operator) // the operator's program of 3c689641 asks
 	route("GET", "clock", c.serveClock, mtls.Log)
 	route("PUT", "binaries/{digest}", c.binaries.put, mtls.Operator)
 	route("GET", "binaries/{digest}", c.serveBinary, mtls.Platform, mtls.Log, mtls.Operator)

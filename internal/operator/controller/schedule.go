@@ -126,7 +126,6 @@ func (l *leader) followSchedule(_ context.Context, d *draft) {
 		s.writeTo(d.manifest)
 	}
 	l.followKeys(d.manifest, shards)
-	l.policy().dropRetiredReplacements(d.manifest)
 }
 
 // followKeys brings the epochs and the lives in line with m's keys, so that one manifest names a key, maps its epoch and gives that to the shards.

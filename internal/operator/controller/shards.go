@@ -6,7 +6,6 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/founding"
-	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
@@ -14,40 +13,47 @@ import (
 
 // mapAwayAfter is how long a shard must stay stopped before an epoch begins without it, which costs every phone its tokens.
 // It leaves a shard that was away for 10 s the time to vote again.
-const mapAwayAfter = 12 * time.Second
+const mapAwayAfter = 11 * time.Second
 
-// A gatewayWord is the shards that one gateway last called stopped.
+// A gatewayWord is what one gateway last said of its shards.
 type gatewayWord struct {
-	zone    string
-	stopped []uint16
-	at      time.Time
+	voting, stopped []uint16
+	at              time.Time
 }
 
-func (w *shardWatch) noteGateway(from health.Gateway, stopped []uint16) {
+func (w *shardWatch) noteGateway(name string, r api.Report) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.gateways == nil {
 		w.gateways = map[string]gatewayWord{}
 	}
-	w.gateways[from.Name] = gatewayWord{from.Zone, stopped, time.Now()}
+	w.gateways[name] = gatewayWord{r.VotingShards, r.StoppedShards, time.Now()}
 }
 
-// saidStopped reports whether most of a region's gateways that report call a shard stopped. At least half must report.
+// tally counts the gateways that reach a voting quorum of a shard, and those that do not.
+func (w *shardWatch) tally(shard uint16, now time.Time) (reach, miss int) {
+	for _, word := range w.gateways {
+		switch {
+		case now.Sub(word.at) >= founding.Lapse:
+		case slices.Contains(word.voting, shard):
+			reach++
+		case slices.Contains(word.stopped, shard):
+			miss++
+		}
+	}
+	return reach, miss
+}
+
+// saidStopped reports whether most of the gateways that speak of a shard miss it. At least half of its region's must speak.
 func (w *shardWatch) saidStopped(p Policy, region Region, shard uint16, now time.Time) bool {
-	var expected, reporting, saying int
+	expected := 0
 	for _, gateway := range p.Gateways {
 		if p.regionOf(gateway.Zone).Name == region.Name {
 			expected++
 		}
 	}
-	for _, word := range w.gateways {
-		if now.Sub(word.at) < founding.Lapse && p.regionOf(word.zone).Name == region.Name {
-			if reporting++; slices.Contains(word.stopped, shard) {
-				saying++
-			}
-		}
-	}
-	return 2*reporting >= expected && 2*saying > reporting
+	reach, miss := w.tally(shard, now)
+	return 2*(reach+miss) >= expected && miss > reach
 }
 
 // A verdict says what the shards' state means for the token key.
@@ -68,7 +74,6 @@ func (l *leader) judgeShards(m *manifest.Manifest) (v verdict) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 
-	v.needsKey = l.ledger.isVoid(m.Token.Epoch)
 	stopped := map[uint16]time.Time{}
 	for _, region := range p.regions() {
 		mapped := inUse.Homes.Shards(p.tagOf(region))

@@ -28,6 +28,9 @@ const (
 	askReleasesEvery, releaseMemory = 10 * time.Second, 2 * time.Minute
 )
 
+// extensionReplacements is that release's list of replaced ledger replicas, by which its gateways and issuers still go.
+const extensionReplacements manifest.ExtensionType = 40
+
 // An upgradeWatch keeps the time for which one leader has known every server to run this release. It is safe for concurrent use.
 type upgradeWatch struct {
 	mu sync.Mutex
@@ -181,4 +184,5 @@ func (l *leader) requireLives(m *manifest.Manifest) {
 	}
 	record.Required, record.Floor = true, max(record.Floor, 1)
 	lives.Set(m, record)
+	m.SetExtension(extensionReplacements, nil)
 }

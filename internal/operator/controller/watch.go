@@ -135,7 +135,7 @@ func (l *leader) gatewayOf(r *http.Request, says api.Sender) health.Gateway {
 
 func (l *leader) report(r *http.Request, report api.Report) (api.Doubts, error) {
 	from := l.gatewayOf(r, report.Sender)
-	l.shards.noteGateway(from, report.StoppedShards)
+	l.shards.noteGateway(from.Name, report)
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()
 	return l.watch.table.Report(time.Now(), from, report), nil

@@ -51,9 +51,7 @@ func (s *seats) report(ctx context.Context, control *api.Client, ledger func() a
 // ledgerReport says what the gateway reaches of the ledger. The controller maps a shard away once most gateways have missed it for a while.
 func (g *gateway) ledgerReport() api.Report {
 	report := api.Report{NoLedger: !g.ledger.Reachable()}
-	if m, _ := g.keys.manifest(); m != nil {
-		report.StoppedShards = g.ledger.Stopped(m)
-	}
+	report.VotingShards, report.StoppedShards = g.ledger.Shards()
 	return report
 }
 

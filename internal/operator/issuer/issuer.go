@@ -119,7 +119,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	defer others.client.CloseIdleConnections()
 	s := newServer(env, logged{log, ring, spends}, accounts, quota, others)
 	private := http.NewServeMux()
-	private.Handle("/log/", deputy.Handler(ctx))
+	private.Handle("/log/", deputy.Handler())
 	private.Handle(keys.Prefix, ring.Handler())
 	spends.ServeShards(private)
 	private.Handle("POST "+tallyPath, mtls.Allow(http.HandlerFunc(s.serveTally), mtls.Issuer))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -241,20 +240,16 @@ func (c *Client) Covers(m *manifest.Manifest) bool {
 	return true
 }
 
-// Stopped returns the shards of m's token epoch in use, in the client's region, of which it reaches no voting quorum.
-func (c *Client) Stopped(m *manifest.Manifest) (stopped []uint16) {
-	known := c.known.Load()
-	for _, e := range c.Local(m).Ledger {
-		if e.Kind != manifest.Tokens || e.Number != m.Token.Epoch {
-			continue
-		}
-		for _, id := range e.Shards {
-			if s := known.shards[id]; s != nil && !s.quorum.Load() && !slices.Contains(stopped, id) {
-				stopped = append(stopped, id)
-			}
+// Shards returns those of the client's config of which it reaches a voting quorum, and the others.
+func (c *Client) Shards() (voting, stopped []uint16) {
+	for id, s := range c.known.Load().shards {
+		if s.quorum.Load() {
+			voting = append(voting, id)
+		} else {
+			stopped = append(stopped, id)
 		}
 	}
-	return stopped
+	return voting, stopped
 }
 
 // Spend spends the token whose signed content has the given hash. It returns nil

@@ -427,7 +427,7 @@ func TestAClientThatLacksOneShardOrKeyDoesNotCoverTheEpochs(t *testing.T) {
 	r.Shards[1][0].Stop()
 	r.Shards[1][1].Stop()
 	r.eventually("covered only the other shard", func() bool { return !r.gateway.Covers(both) && r.gateway.Covers(listing(first)) })
-	if stopped := r.gateway.Stopped(both); !slices.Equal(stopped, []uint16{1}) {
-		t.Errorf("the stopped shards are %v", stopped)
+	if voting, stopped := r.gateway.Shards(); !slices.Equal(voting, []uint16{0}) || !slices.Equal(stopped, []uint16{1}) {
+		t.Errorf("shards %v vote, and %v are stopped", voting, stopped)
 	}
 }

@@ -67,8 +67,6 @@ type request struct {
 	checkpoint []byte // the same, signed by the log
 	// forWitnesses is checkpoint with the signatures of the keys that only witnesses know.
 	forWitnesses []byte
-	// serial rises each time that a leader asks the witnesses.
-	serial uint64
 	// withdrawn, unless it is nil, says that nothing more of the request may be sent.
 	withdrawn func() bool
 	// settled, unless it is nil, holds the newest checkpoint that this leader has had a quorum cosign, if any.
@@ -79,7 +77,6 @@ type request struct {
 type cosignature struct {
 	witness int
 	size    int64
-	serial  uint64 // of the request that it answers
 	line    []byte // as it stands in a note
 	time    time.Time
 }
@@ -107,15 +104,13 @@ func (l *leadership) cosign(ctx context.Context) {
 	r := round{request: request{tree: stored{}}}
 	var again, stragglers <-chan time.Time
 	var asked int
-	var serial uint64
 	var settled atomic.Pointer[settlement]
 	ask := func() {
 		if r.included > 0 {
 			r = round{request: r.request}
 			r.published = uint64(r.tree.Size())
 		}
-		serial++
-		asked, r.serial, r.withdrawn = l.dismiss(), serial, l.wasPaused
+		asked, r.withdrawn = l.dismiss(), l.wasPaused
 		for _, desk := range desks {
 			replace(desk, r.request)
 		}
@@ -131,32 +126,17 @@ func (l *leadership) cosign(ctx context.Context) {
 		r.included, stragglers = len(r.sigs), nil
 		r.settled.Store(&settlement{r.tree.(stored), r.note()})
 	}
-	// The calls of fresh count only replies to requests from the serial freshFrom on. Later calls wait for the next batch.
-	var fresh freshBatch
-	var freshFrom uint64
-	defer fresh.answer(errNoQuorum)
 	for {
 		v := l.view.Load()
-		if len(fresh) > 0 && r.included > 0 && l.enough(r.cosignersFrom(freshFrom)) && v.cosigned == r.tree.Size() {
-			fresh.answer(nil)
-		}
 		if v.tree.Size() != r.tree.Size() {
 			r = round{request: l.notary.sign(l.store, v.tree, v.cosigned)}
 			r.settled = &settled
 			ask()
 		}
-		calls := l.freshCalls
-		if len(fresh) > 0 || r.tree.Size() == 0 { // an empty log has no checkpoint to offer
-			calls = nil
-		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-v.changed:
-		case call := <-calls:
-			fresh = append(calls.take(), call)
-			ask()
-			freshFrom = serial
 		case <-again:
 			if r.included == 0 && len(r.sigs) >= l.notary.quorum && !r.hasQuorum(l.notary.quorum) {
 				l.env.Log.Error("no checkpoint is published, since no quorum of witnesses agrees on the time", "newest", r.sigs[0].time, "oldest", r.sigs[len(r.sigs)-1].time)
@@ -198,16 +178,6 @@ func (r *round) add(c cosignature) bool {
 	r.sigs = append(slices.DeleteFunc(r.sigs, func(old cosignature) bool { return old.witness == c.witness }), c)
 	slices.SortFunc(r.sigs, func(a, b cosignature) int { return b.time.Compare(a.time) })
 	return true
-}
-
-// cosignersFrom returns the witnesses that have answered a request of that serial or a later one.
-func (r *round) cosignersFrom(serial uint64) (witnesses []int) {
-	for _, c := range r.sigs {
-		if c.serial >= serial {
-			witnesses = append(witnesses, c.witness)
-		}
-	}
-	return witnesses
 }
 
 // hasQuorum reports whether enough witnesses agree on the time. The log's own

@@ -90,8 +90,7 @@ type Deputy struct {
 	// left is how much longer the deputy would act.
 	left atomic.Int64
 	// told is heard, for peers.
-	told       atomic.Pointer[time.Time]
-	freshCalls freshCalls
+	told atomic.Pointer[time.Time]
 
 	// Only Run touches the rest.
 	clock witnessClock
@@ -102,8 +101,6 @@ type Deputy struct {
 	notaryOf *DeputyConfig
 	// keptNote is unchecked, and is only ever sent to witnesses.
 	keptNote []byte
-	// fresh holds the calls that came before the present act.
-	fresh freshBatch
 }
 
 // lastHeard is the contents of heardFile.
@@ -113,7 +110,7 @@ type lastHeard struct {
 
 // NewDeputy returns a deputy that remembers in dataDir when it last heard the log. It adds metrics to env.
 func NewDeputy(cfg DeputyConfig, m *mirror.Mirror, dataDir config.Path, env serve.Env) *Deputy {
-	d := &Deputy{mirror: m, env: env, freshCalls: make(freshCalls), file: filepath.Join(string(dataDir), heardFile)}
+	d := &Deputy{mirror: m, env: env, file: filepath.Join(string(dataDir), heardFile)}
 	d.Follow(cfg)
 	var last lastHeard
 	data, _ := os.ReadFile(d.file)
@@ -132,11 +129,9 @@ func NewDeputy(cfg DeputyConfig, m *mirror.Mirror, dataDir config.Path, env serv
 // Follow takes a changed config.
 func (d *Deputy) Follow(cfg DeputyConfig) { d.config.Store(&cfg) }
 
-// Handler serves other mirrors what they would ask of a replica, under /log/. Calls that wait for Run end with ctx.
-func (d *Deputy) Handler(ctx context.Context) http.Handler {
-	routes := d.mirror.DeputyHandler(func(checkpoint http.Handler) http.Handler {
-		return endingWith(ctx, onceFresh(d.awaitFresh, checkpoint))
-	})
+// Handler serves other mirrors what they would ask of a replica, under /log/.
+func (d *Deputy) Handler() http.Handler {
+	routes := d.mirror.DeputyHandler()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if heard := d.told.Load(); !heard.IsZero() {
 			w.Header().Set(mirror.HeardHeader, fmt.Sprint(heard.Unix()))
@@ -145,7 +140,7 @@ func (d *Deputy) Handler(ctx context.Context) http.Handler {
 	})
 }
 
-// Run acts whenever the log is silent, or a caller needs a fresh checkpoint, until ctx ends.
+// Run acts whenever the log is silent, until ctx ends.
 func (d *Deputy) Run(ctx context.Context) {
 	defer d.dropNotary()
 	var seen, seenAt, due, rested, warned time.Time
@@ -170,11 +165,10 @@ func (d *Deputy) Run(ctx context.Context) {
 		if !d.mayAct(cfg, seen.Add(time.Since(seenAt))) || time.Now().Before(rested) {
 			continue
 		}
-		if d.fresh = d.freshCalls.take(); len(d.fresh) == 0 && (!d.mirror.LogSilent() || time.Now().Before(due)) {
+		if !d.mirror.LogSilent() || time.Now().Before(due) {
 			continue
 		}
 		err := d.act(ctx, cfg)
-		d.fresh.answer(errNoQuorum)
 		rested = time.Now().Add(deputySpread)
 		if err != nil && ctx.Err() == nil && d.mirror.LogSilent() && time.Since(warned) > time.Minute {
 			warned = time.Now()
@@ -281,10 +275,7 @@ func (d *Deputy) cosign(ctx context.Context, tree mirror.Draft, published uint64
 	case !d.mayAct(d.notaryOf, r.time()):
 		return false, errors.New("the log has been down for longer than max_outage")
 	}
-	if err = d.mirror.Adopt(ctx, tree, r.note(), asked); err == nil {
-		d.fresh.answer(nil)
-	}
-	return behind, err
+	return behind, d.mirror.Adopt(ctx, tree, r.note(), asked)
 }
 
 // borrowed is a tree whose hashes a mirror holds, and whose entries are fetched from the witnesses.

@@ -102,7 +102,7 @@ func startOutage(t *testing.T) *outage {
 	o.deputy = NewDeputy(o.cfg, start(mtls.Issuer), o.dir, o.env())
 	o.deputy.noteHeard(o.deputy.mirror.Latest().Time())
 	o.deputy.clock.observe(o.deputy.heard)
-	follow.Deputies = listen(mtls.Issuer, o.deputy.Handler(t.Context()))
+	follow.Deputies = listen(mtls.Issuer, o.deputy.Handler())
 	o.relay, o.ledger = start(mtls.Relay), start(mtls.Ledger)
 	dead.Store(true)
 	eventually(t, "the log is silent", o.deputy.mirror.LogSilent)

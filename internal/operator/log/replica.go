@@ -55,8 +55,6 @@ type replica struct {
 	// checkpointTerm is the Raft term of the last checkpoint command that this run has applied.
 	checkpointTerm uint64
 
-	freshCalls freshCalls // taken by cosign
-
 	calls     chan func() error // run by loop, which stops at an error
 	failed    chan error
 	snapshots chan consensus.Message
@@ -83,7 +81,7 @@ func (v *view) confirmed() bool { return v.checkpointTerm == v.Term }
 
 func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, disk consensus.Disk) (*replica, error) {
 	r := &replica{
-		cfg: cfg, env: env, id: cfg.idOf(cfg.Name), file: file, vitals: newVitals(), freshCalls: make(freshCalls),
+		cfg: cfg, env: env, id: cfg.idOf(cfg.Name), file: file, vitals: newVitals(),
 		calls: make(chan func() error), failed: make(chan error, 1), snapshots: make(chan consensus.Message, 1),
 	}
 	for _, p := range cfg.Peers {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/log/merkle"
-	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/verify/tiles"
@@ -32,7 +31,6 @@ const (
 func (r *replica) handler(ctx context.Context, app App) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /log/checkpoint", fallible(r.serveCheckpoint))
-	mux.Handle("GET /log/"+mirror.FreshPath, onceFresh(r.awaitFresh, fallible(r.serveCheckpoint)))
 	mux.Handle("GET /log/tile/", fallible(r.serveTile))
 	mux.Handle("GET /log/entry/{index}", fallible(r.serveEntry))
 	mux.Handle("POST "+messagesPath, mtls.Allow(fallible(r.receive), mtls.Log))

@@ -174,7 +174,7 @@ func (w *witness) cosign(ctx context.Context, req request) (cosignature, error) 
 	for _, c := range signed.Cosignatures {
 		if w.key.Verify([]byte(req.text), c) {
 			w.size = req.tree.Size()
-			return cosignature{witness: w.index, size: w.size, serial: req.serial, line: w.key.Line(c), time: time.Unix(c.Time, 0)}, nil
+			return cosignature{witness: w.index, size: w.size, line: w.key.Line(c), time: time.Unix(c.Time, 0)}, nil
 		}
 	}
 	return cosignature{}, errors.New("its reply holds no valid cosignature by its key")

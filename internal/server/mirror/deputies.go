@@ -126,10 +126,8 @@ func (m *Mirror) followDeputies(ctx context.Context) {
 }
 
 // DeputyHandler serves other mirrors what they would ask of a replica, under /log/.
-// onceFresh must hold each request back until the deputy has adopted a checkpoint that was cosigned for it.
-func (m *Mirror) DeputyHandler(onceFresh func(checkpoint http.Handler) http.Handler) http.Handler {
+func (m *Mirror) DeputyHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /log/"+FreshPath, onceFresh(http.HandlerFunc(m.serveAsDeputy)))
 	mux.HandleFunc("GET /log/checkpoint", m.serveAsDeputy)
 	mux.HandleFunc("GET /log/tile/{rest...}", m.serveTile)
 	mux.HandleFunc("GET /log/entry/{index}", m.serveEntry)

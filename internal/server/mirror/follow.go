@@ -119,7 +119,7 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 // view since the call began. It gives up after a second. Strangers may cause
 // calls: however many there are, the log is asked once in refreshGap.
 //
-// A replica or a deputy may lag by some seconds, so only AwaitFresh proves that nothing later exists.
+// A replica or a deputy may lag by some seconds, so this does not prove that nothing later exists.
 func (m *Mirror) Refresh(ctx context.Context) error {
 	round := m.refreshes.DoChan("", func() (any, error) {
 		time.Sleep(time.Until(m.nextRefresh))
@@ -163,17 +163,12 @@ func (m *Mirror) pollAll(ctx context.Context) error {
 }
 
 // poll waits for a replica's checkpoint to differ from the one with that ETag,
-// for up to a second, and adopts it.
+// for up to a second, and adopts it. live says that the reply confirms the view.
 func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (next string, live bool, err error) {
 	path := "checkpoint"
 	if etag != "" {
 		path += "?wait=" + url.QueryEscape(etag)
 	}
-	return m.pollAt(ctx, replica, path, etag)
-}
-
-// pollAt adopts the checkpoint at a path, unless it has that ETag. live says that the reply confirms the view.
-func (m *Mirror) pollAt(ctx context.Context, replica tiles.Client, path, etag string) (next string, live bool, err error) {
 	held, sent := m.state.Load().edge.Size, time.Now()
 	header, note, err := replica.Get(ctx, path, checkpoint.MaxNoteSize)
 	if err != nil {

@@ -48,11 +48,6 @@ func (c *Client) Approval(ctx context.Context) (ApprovalState, error) {
 // Approve logs an approval. The controller refuses one that enlarges the roster,
 // with problem.Conflict, until enough of its seats are well.
 func (c *Client) Approve(ctx context.Context, order ApprovalOrder) (Effect, error) {
-	if order.Approval != nil && order.Approval.Annex != nil {
-		if err := c.checkKnowPools(ctx); err != nil {
-			return Effect{}, err
-		}
-	}
 	return call[Effect](ctx, c, "approve", order, orderPatience)
 }
 

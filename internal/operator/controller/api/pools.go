@@ -1,15 +1,11 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -95,30 +91,6 @@ func InPool(name string, err error) error {
 		return problem.New(p.Code, "pool %q: %s", name, p.Detail)
 	}
 	return err
-}
-
-// checkKnowPools fails if a log replica runs a release from before pools. As leader it would log an approval without its annex.
-func (c *Client) checkKnowPools(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	var asking errgroup.Group
-	for _, at := range c.known.all() {
-		asking.Go(func() error {
-			req, err := http.NewRequestWithContext(ctx, http.MethodGet, at.URL(Prefix+"knows-pools"), nil)
-			if err != nil {
-				return err
-			}
-			// A replica that is down must not hold back an approval.
-			if resp, down := c.http.Do(req); down == nil {
-				defer resp.Body.Close()
-				if resp.StatusCode == http.StatusNotFound {
-					return problem.New(problem.Forbidden, "%s runs a release that knows no pools: upgrade every log replica first", at.Name)
-				}
-			}
-			return nil
-		})
-	}
-	return asking.Wait()
 }
 
 // CheckPools reports why a valid table may not follow the approval in force, which may be nil, under a trust root.

@@ -46,7 +46,8 @@ type Report struct {
 	Reached manifest.Roster `json:"reached"`
 	// NoLedger says that the gateway can spend no token.
 	NoLedger bool `json:"no_ledger,omitempty"`
-	// StoppedShards lists the shards of the token epoch in use of which the gateway reaches no voting quorum just now.
+	// VotingShards lists the shards of its config of which the gateway reaches a voting quorum just now, and StoppedShards the others.
+	VotingShards  []uint16 `json:"voting_shards,omitempty"`
 	StoppedShards []uint16 `json:"stopped_shards,omitempty"`
 }
 

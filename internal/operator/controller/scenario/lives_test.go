@@ -1,0 +1,184 @@
+package scenario_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/fleet"
+	"larchmere.example/blindlot/internal/testkit/world"
+)
+
+func TestMain(m *testing.M) { world.Main(m) }
+
+// A crowd is phones that each ask every two seconds. Every question must be answered.
+type crowd struct {
+	f  *fleet.Fleet
+	mu sync.Mutex
+	// late has when each answer came that took over a second.
+	late []time.Time
+	stop func()
+}
+
+func newCrowd(f *fleet.Fleet) *crowd {
+	ctx, cancel := context.WithCancel(context.Background())
+	var asking sync.WaitGroup
+	c := &crowd{f: f, stop: func() { cancel(); asking.Wait() }}
+	for range 6 {
+		phone := f.NewPhone(fleet.PhoneOptions{})
+		phone.MustAsk()
+		asking.Go(func() {
+			for sleep.For(ctx, 2*time.Second) == nil {
+				began := time.Now()
+				if _, err := phone.AskNew(""); err != nil {
+					f.T.Errorf("%s, from %s for %v: %v", phone.Name, began.Format(time.TimeOnly), time.Since(began), err)
+				}
+				c.mu.Lock()
+				if time.Since(began) > time.Second {
+					c.late = append(c.late, time.Now())
+				}
+				c.mu.Unlock()
+			}
+		})
+	}
+	return c
+}
+
+// wantWellWithin lets time pass, and fails if an answer is still late after limit.
+func (c *crowd) wantWellWithin(limit time.Duration) {
+	c.f.T.Helper()
+	began := time.Now()
+	time.Sleep(limit + 15*time.Second)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	took := slices.MaxFunc(append(c.late, began), time.Time.Compare).Sub(began)
+	if c.f.T.Logf("the last late answer came after %v", took); took > limit {
+		c.f.T.Errorf("the limit is %v", limit)
+	}
+}
+
+func replicasOf(f *fleet.Fleet, shard string) []*fleet.Machine {
+	return slices.DeleteFunc(f.Machines(mtls.Ledger), func(m *fleet.Machine) bool { return !strings.HasPrefix(m.Name, "ledger-"+shard) })
+}
+
+func each(machines []*fleet.Machine, acts ...func(*fleet.Machine)) {
+	for _, act := range acts {
+		for _, m := range machines {
+			act(m)
+		}
+	}
+}
+
+func wantKeys(f *fleet.Fleet, epoch uint32, breaks int) {
+	f.T.Helper()
+	if s := f.Status(); s.TokenEpoch != epoch || s.Ledger.Breaks != breaks {
+		f.T.Errorf("the token epoch is %d, and the ledger %+v", s.TokenEpoch, s.Ledger)
+	}
+}
+
+func TestEachOfThreeBreaksInAKeysFirstHourCostsTenSeconds(t *testing.T) {
+	for name, size := range map[string]topology.Size{"one shard": {}, "two of five replicas": {Shards: 2, ShardReplicas: 5}} {
+		t.Run(name, func(t *testing.T) {
+			fleet.Run(t, fleet.Options{Size: size}, func(f *fleet.Fleet) {
+				users, all := newCrowd(f), f.Machines(mtls.Ledger)
+				defer users.stop()
+				for n, fault := range []func(*fleet.Machine){(*fleet.Machine).PowerOff, (*fleet.Machine).Wipe, (*fleet.Machine).Kill} {
+					each(all, fault, (*fleet.Machine).Start)
+					users.wantWellWithin(10 * time.Second)
+					wantKeys(f, 2+uint32(n), n+1)
+				}
+			})
+		})
+	}
+}
+
+func TestAShardThatStaysStoppedCostsTwentySeconds(t *testing.T) {
+	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
+		users, stopped := newCrowd(f), replicasOf(f, "0")[:2]
+		defer users.stop()
+		each(stopped, (*fleet.Machine).PowerOff)
+		users.wantWellWithin(20 * time.Second)
+		// Its return is a break, which costs nothing more.
+		each(stopped, (*fleet.Machine).Start)
+		users.wantWellWithin(0)
+		f.AwaitHealthy(time.Second)
+		wantKeys(f, 2, 1)
+	})
+}
+
+func TestStopsPausesAndCutsOfUnderTenSecondsCostNoKey(t *testing.T) {
+	const away = 9500 * time.Millisecond
+	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
+		users, shard := newCrowd(f), replicasOf(f, "0")
+		defer users.stop()
+		stop := func(m *fleet.Machine) func() { m.Stop(); return m.Start }
+		for _, fault := range []func(*fleet.Machine) func(){stop, (*fleet.Machine).Pause, (*fleet.Machine).Isolate} {
+			for _, besideACrash := range []bool{false, true} {
+				hit := shard
+				if besideACrash {
+					hit = shard[:1]
+				}
+				var ends []func()
+				each(hit, func(m *fleet.Machine) { ends = append(ends, fault(m)) })
+				if besideACrash {
+					each(shard[1:2], (*fleet.Machine).Kill, (*fleet.Machine).Start)
+				}
+				time.Sleep(away)
+				for _, end := range ends {
+					end()
+				}
+				time.Sleep(10 * time.Second)
+				f.AwaitHealthy(10 * time.Second)
+				wantKeys(f, 1, 0)
+			}
+		}
+	})
+}
+
+// Neither the log nor the replica that restarts hears the second, which still makes a quorum with the third.
+func TestACutThatSparesAQuorumCostsNoKey(t *testing.T) {
+	fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
+		users, shard := newCrowd(f), replicasOf(f, "0")
+		defer users.stop()
+		for _, m := range append(f.Machines(mtls.Log), shard[0]) {
+			f.Net.Cut(shard[1].Name, m.Name)
+		}
+		each(shard[:1], (*fleet.Machine).Kill, (*fleet.Machine).Start)
+		time.Sleep(time.Second)
+		users.wantWellWithin(5 * time.Second)
+		wantKeys(f, 1, 0)
+	})
+}
+
+func TestALogThatIsRestoredFromBeforeABreakFoundsNothingWithoutTheWitnesses(t *testing.T) {
+	fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
+		phone, logs, replicas := f.NewPhone(fleet.PhoneOptions{}), f.Machines(mtls.Log), f.Machines(mtls.Ledger)
+		f.Must(f.Archive())
+		each(replicas, (*fleet.Machine).PowerOff, (*fleet.Machine).Start)
+		phone.MustAsk()
+		wantKeys(f, 2, 1)
+
+		each(slices.Concat(logs, replicas), (*fleet.Machine).Wipe)
+		f.Must(f.RestoreLog(logs[0]))
+		each(f.Machines(mtls.Witness), (*fleet.Machine).PowerOff)
+		each(slices.Concat(logs, replicas), (*fleet.Machine).Start)
+		time.Sleep(30 * time.Second)
+		for _, m := range replicas {
+			if m.Ready() == nil {
+				t.Errorf("%s votes by a manifest that nobody has cosigned", m.Name)
+			}
+		}
+		each(f.Machines(mtls.Witness), (*fleet.Machine).Start)
+		f.AwaitHealthy(time.Minute)
+		phone.MustAsk()
+		if wantKeys(f, 3, 2); f.Status().Ledger.Shards[0].Life != 3 {
+			t.Errorf("%+v", f.Status().Ledger)
+		}
+	})
+}
