@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -198,41 +197,28 @@ func TestALogThatLostEveryDiskIsRestoredFromItsArchive(t *testing.T) {
 	f.audit()
 }
 
+// The last release's servers are replaced one at a time. After each role that deals with
+// seats a node crashes, and after each server the whole fleet is live and answers.
 func TestServersOfTwoReleasesRunOneFleet(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds two releases")
+		t.Skip("builds a release")
 	}
 	t.Parallel()
-	for _, release := range []string{thirdRelease, lastRelease} {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			replaceServers(t, buildCommit(t, release))
-		})
-	}
-}
-
-// replaceServers replaces an old program's servers one at a time. After each role that deals with
-// seats a node crashes, and after each server the whole fleet is live and answers.
-func replaceServers(t *testing.T, old string) {
+	old := buildCommit(t, lastRelease)
 	for name, order := range map[string][]mtls.Role{
 		"the log first": {mtls.Log, mtls.Witness, mtls.Ledger, mtls.Issuer, mtls.Platform, mtls.Gateway, mtls.Relay},
 		"the log last":  {mtls.Relay, mtls.Gateway, mtls.Platform, mtls.Issuer, mtls.Ledger, mtls.Witness, mtls.Log},
 	} {
 		t.Run(name, func(t *testing.T) {
 			takeTurn(t)
-			f := newFleet(t)
-			spawn(t, exec.Command(old, "up", "--dir", f.dir, "--nodes", "6", "--no-restart"), filepath.Join(t.TempDir(), "up.txt"))
+			f := startOld(t, old, 6)
 			phone := f.phone()
-			answers := func() error {
-				out, err := exec.Command(old, phone.args("still?")...).CombinedOutput()
-				return unless(err == nil && strings.TrimSpace(string(out)) == digest([]byte("still?")), "%v: %s", err, out)
-			}
+			answers := func() error { return phone.askWith(old) }
 			eventually(t, answers)
 			for _, role := range order {
 				for _, p := range f.processes(role) {
 					f.kill(p.Name)
-					f.started[p.Name] = spawn(t, command(context.Background(), p.Argv[1:]...), f.Path("logs", p.Name+".log"))
-					eventually(t, func() error { _, err := f.admin(p.Name, "/readyz"); return err })
+					f.restart(p.Name)
 					f.awaitLive(6)
 					eventually(t, answers)
 				}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
@@ -169,12 +171,11 @@ func (f *fleet) kill(names ...string) {
 	}
 }
 
-// restart runs servers' argv again, and waits until they are ready.
+// restart runs today's program with servers' arguments, and waits until they are ready.
 func (f *fleet) restart(names ...string) {
 	f.t.Helper()
 	for _, name := range names {
-		argv := f.process(name).Argv
-		f.started[name] = spawn(f.t, exec.Command(argv[0], argv[1:]...), f.Path("logs", name+".log"))
+		f.started[name] = spawn(f.t, command(context.Background(), f.process(name).Argv[1:]...), f.Path("logs", name+".log"))
 	}
 	for _, name := range names {
 		eventually(f.t, func() error { _, err := f.admin(name, "/readyz"); return err })
@@ -244,8 +245,15 @@ func (f *fleet) wantReleases(measurements ...string) {
 	}
 }
 
-// audit has a new monitor rebuild the log from its tiles.
-func (f *fleet) audit() {
+// audit has a new monitor rebuild the log from its tiles. It must raise just the given alerts.
+func (f *fleet) audit(alerts ...monitor.Kind) {
 	f.t.Helper()
-	succeed(f.t, "monitor", "--config", f.Device(), "--state", f.t.TempDir(), "--once")
+	r := run("monitor", "--config", f.Device(), "--state", f.t.TempDir(), "--once")
+	var raised []monitor.Kind
+	for _, line := range regexp.MustCompile(`(?m)^ALERT ([a-z-]+):`).FindAllStringSubmatch(r.stdout, -1) {
+		raised = append(raised, monitor.Kind(line[1]))
+	}
+	if !slices.Equal(raised, alerts) || r.code != min(len(alerts), 1) {
+		f.t.Fatalf("want the alerts %v of the monitor: %+v", alerts, r)
+	}
 }

@@ -1,46 +1,39 @@
 package e2e
 
 import (
-	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
-func TestTheFirstReleaseWaitsForALateLedgerReplica(t *testing.T) {
+func TestALedgerThatStartsAfterTheFirstReleaseHasTheFirstEpoch(t *testing.T) {
 	takeTurn(t)
 	f := prepareFleet(t, 1)
 	top := must(topology.Load(f.Topology()))
-	start := func(m topology.Machine) {
-		spawn(t, command(t.Context(), string(m.Role), "--config", f.Config(m.Name)), filepath.Join(t.TempDir(), m.Name+".log"))
-	}
-	late := top.With(mtls.Ledger)[0]
-	for _, m := range top.Machines {
-		if m.Name != late.Name {
-			start(m)
+	start := func(replicas bool) {
+		for _, m := range top.Machines {
+			if replicas == (m.Role == mtls.Ledger) {
+				spawn(t, command(t.Context(), string(m.Role), "--config", f.Config(m.Name)), filepath.Join(t.TempDir(), m.Name+".log"))
+			}
 		}
 	}
-	f.status()
-	output := filepath.Join(t.TempDir(), "publish.txt")
-	publish := spawn(t, command(t.Context(), "release", "publish", "--dir", f.dir, "--binary", filepath.Join(bin, "blindlot-node")), output)
+	start(false)
+	f.publish("{}")
+	f.awaitLive(1)
+	start(true)
 	eventually(t, func() error {
-		said := string(must(os.ReadFile(output)))
-		if strings.Contains(said, "Logged") {
-			t.Fatalf("without %s: %s", late.Name, said)
-		}
-		return unless(strings.Contains(said, "Waiting for the ledger"), "release publish says %q", said)
+		op := must(api.OpenOperator(f.dir))
+		defer op.Close()
+		return ledger.AllVote(t.Context(), op.Identity, op.Config.Ledgers)
 	})
-	start(late)
-	<-publish.done
-	if code := publish.ProcessState.ExitCode(); code != 0 {
-		t.Fatalf("release publish exited %d: %s", code, must(os.ReadFile(output)))
-	}
-	for _, replica := range f.overview().Ledger {
-		if s := replica.Status; s == nil || !s.Voting || s.Life == 0 {
-			t.Errorf("a replica says %+v", s)
-		}
+	f.phone().ask()
+	f.wantLives(lives.New)
+	if s := f.status(); s.TokenEpoch != 1 {
+		t.Errorf("the token epoch is %d, and the ledger %+v", s.TokenEpoch, s.Ledger)
 	}
 }

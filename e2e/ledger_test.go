@@ -14,7 +14,6 @@ import (
 	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/deploy/topology"
-	"larchmere.example/blindlot/internal/operator/ledger/replacements"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -50,7 +49,7 @@ func (f *fleet) awaitTokenEpoch(epoch uint32) {
 	eventually(f.t, func() error { return f.relaysHave(f.status().LogSize) })
 }
 
-func TestAVoidEpochMendsItself(t *testing.T) {
+func TestAShardThatLosesTwoDisksMendsItself(t *testing.T) {
 	takeTurn(t)
 	f := startFleet(t, 1, withOldKeys, func(top *topology.Topology) { top.Controller.Shards = []uint16{0} })
 	phone, w := f.phone(), f.wire()
@@ -68,10 +67,11 @@ func TestAVoidEpochMendsItself(t *testing.T) {
 	f.audit()
 }
 
-func TestTheEpochAfterTwoReplacementsListsBoth(t *testing.T) {
+func TestTwoReplacementsOnCopiedDisksAcceptNothingTwice(t *testing.T) {
 	takeTurn(t)
 	f := startFleet(t, 1, withOldKeys, func(top *topology.Topology) { top.Controller.Shards = []uint16{0} })
-	lost := []string{"ledger-0a", "ledger-0b"}
+	w := f.wire()
+	spent, lost := f.spendAll(w, 20), []string{"ledger-0a", "ledger-0b"}
 	f.kill(lost...)
 	for _, name := range lost {
 		succeed(t, "topology", "replace", "--topology", f.Topology(), name)
@@ -79,11 +79,7 @@ func TestTheEpochAfterTwoReplacementsListsBoth(t *testing.T) {
 	f.provision("machines", "--party", "operator")
 	f.restart(lost...) // on the old disks, which nobody can tell from copies
 	f.awaitTokenEpoch(2)
-	for _, name := range lost {
-		if listed := replacements.In(f.loggedManifest()); listed.Machine(0, name).Generation != 1 {
-			t.Errorf("the manifest lists %v, and not the new %s", listed, name)
-		}
-	}
+	f.wantRefused(w, problem.TokenExpired, spent)
 	f.spendAll(f.wire(), 20)
 	f.audit()
 }

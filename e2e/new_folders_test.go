@@ -3,13 +3,11 @@ package e2e
 import (
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/daemon"
-	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // A server may get its folder before it is upgraded. It locks its data folder just after it has read its config, so a held lock ends it there.
@@ -30,17 +28,4 @@ func TestTheLastReleasesServersReadNewFolders(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownIssueAGatewayOfTheThirdReleaseRefusesANewFolder(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds a release")
-	}
-	t.Parallel()
-	program, f := buildCommit(t, thirdRelease), prepareFleet(t, 1)
-	machines := must(topology.Load(f.Topology())).Machines
-	name := machines[slices.IndexFunc(machines, func(m topology.Machine) bool { return m.Role == "gateway" })].Name
-	defer must(daemon.LockDir(f.Path("data", name))).Close()
-	said, _ := exec.CommandContext(t.Context(), program, "gateway", "--config", f.Config(name)).CombinedOutput()
-	known.Issue(t, strings.Contains(string(said), "unknown key"), "it says %s", said)
 }

@@ -29,13 +29,13 @@ func (p *phone) askPool(name string) (d blindlot.Details) {
 	return d
 }
 
-func TestTheThirdReleasesFleetGainsPoolsAndItsPhonesAreStillAnswered(t *testing.T) {
+func TestAFleetGainsPoolsAndPhonesThatKnowNoneAreStillAnswered(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds a release")
 	}
 	takeTurn(t)
 	old, f := buildCommit(t, thirdRelease), newFleet(t)
-	f.startWith(exec.Command(old, "up", "--dir", f.dir, "--nodes", "3"))
+	f.start("--nodes", "3")
 	stays, updates := f.phone(), f.phone()
 	oldAsk := func(p *phone) error {
 		var d blindlot.Details
@@ -44,13 +44,10 @@ func TestTheThirdReleasesFleetGainsPoolsAndItsPhonesAreStillAnswered(t *testing.
 	}
 	eventually(t, func() error { return errors.Join(oldAsk(stays), oldAsk(updates)) })
 
-	// An old leader would log the approval without its pools.
 	proposal := filepath.Join(t.TempDir(), "approval.json")
 	draft := func(flags ...string) result {
 		return run(append([]string{"approval", "draft", "--config", f.Device(), "--out", proposal}, flags...)...)
 	}
-	draft("--first-pool", "chat", "--models", "chat")
-	wantFailure(t, run("approval", "publish", "--dir", f.dir, proposal), 1, "upgrade every log replica first")
 	f.up.stop(syscall.SIGTERM)
 
 	layout := must(topology.Load(f.Topology()))

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/log"
@@ -138,9 +139,12 @@ func TestAWholeClusterRestartsWithOldDisks(t *testing.T) {
 	f.awaitLive(2)
 	f.wantReleases(release)
 	f.kill("ledger-0c", "ledger-1a")
-	f.wire().wantSpent(t, spent)
+	// Every replica was killed together, so the spends' epoch is lost.
+	w = f.wire()
+	w.awaitLedger(t)
+	f.wantRefused(w, problem.TokenExpired, spent)
 	p.ask()
-	f.audit()
+	f.audit(monitor.KindStandIn)
 }
 
 func TestAFlippedBitInALogReplicaIsNeverSignedOver(t *testing.T) {

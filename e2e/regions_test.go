@@ -1,17 +1,14 @@
 package e2e
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"os"
 	"os/exec"
 	"syscall"
 	"testing"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -56,29 +53,14 @@ func (w *wire) offer(gateway int, seat attest.Seat, tok token.Token) error {
 	return w.ask(direct.relay, direct.seal(seat, tok))
 }
 
-// createWithOldKeys has an earlier release make a cluster of one node, whose first keys may be replaced at once.
-// It keeps a copy of each config beside it, with the ending ".old".
-func (f *fleet) createWithOldKeys(program string) {
-	// With a file in the place of its logs, "up" stops before it starts any server.
-	ok(f.t, errors.Join(os.MkdirAll(f.dir, 0o700), os.WriteFile(f.Path("logs"), nil, 0o600)))
-	exec.Command(program, "up", "--dir", f.dir, "--nodes", "1").Run()
-	ok(f.t, os.Remove(f.Path("logs")))
-	for _, m := range must(topology.Load(f.Topology())).Machines {
-		cfg := bytes.Replace(must(os.ReadFile(f.Config(m.Name))), []byte(`"controller": {`), []byte(`"controller": {"first_keys_age": "2h",`), 1)
-		ok(f.t, errors.Join(os.WriteFile(f.Config(m.Name), cfg, 0o600), os.WriteFile(f.Config(m.Name)+".old", cfg, 0o600)))
-	}
-}
-
-func TestTheThirdReleasesFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) {
+func TestAFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds a release")
 	}
 	takeTurn(t)
 	const euSeat, usSeat, euGateway, usGateway = 0, 1, 0, 3
 	usHome := pool.TagOf("us", "eu")
-	old, f := buildCommit(t, thirdRelease), newFleet(t)
-	f.createWithOldKeys(old)
-	f.startWith(exec.Command(old, "up", "--dir", f.dir))
+	old, f := buildCommit(t, thirdRelease), startFleet(t, 1, withOldKeys)
 	stays := f.phone().with(nil)
 	oldAsk := func() error {
 		out, err := exec.Command(old, stays.args("still?")...).CombinedOutput()
@@ -96,7 +78,7 @@ func TestTheThirdReleasesFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) 
 	f.awaitLive(2)
 	eventually(t, oldAsk)
 	after := f.wire()
-	wantProblem(t, "a token that the old fleet took", after.offer(usGateway, usSeat, early), problem.TokenInvalid)
+	wantProblem(t, "a token from before the region", after.offer(usGateway, usSeat, early), problem.TokenInvalid)
 	wantProblem(t, "the same at home", after.offer(euGateway, euSeat, early), problem.TokenSpent)
 	ours, theirs := after.token(), after.tokenFor(usHome)
 	wantProblem(t, "a token of the first region", after.offer(usGateway, usSeat, ours), problem.TokenInvalid)
@@ -104,19 +86,6 @@ func TestTheThirdReleasesFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) 
 	ok(t, errors.Join(after.offer(euGateway, euSeat, ours), after.offer(usGateway, usSeat, theirs)))
 	wantProblem(t, "that one again", after.offer(usGateway+1, usSeat, theirs), problem.TokenSpent)
 	f.audit()
-
-	// The first region's gateway and ledger go back to the third release, which would take any token for its own.
-	downgraded := append(f.serversIn("eu", mtls.Ledger), "gateway-1")
-	f.kill(downgraded...)
-	for _, name := range downgraded {
-		f.started[name] = spawn(t, exec.Command(old, string(f.process(name).Role), "--config", f.Config(name)+".old"), f.Path("logs", name+".log"))
-	}
-	for range 8 {
-		eventually(t, func() error { return after.offer(euGateway, euSeat, before.token()) })
-	}
-	wantProblem(t, "an old gateway", after.offer(euGateway, euSeat, theirs), problem.LedgerUnavailable)
-	f.kill(downgraded...)
-	f.restart(downgraded...)
 
 	both, only := f.phoneIn("us", "eu"), f.phoneIn("us")
 	eventually(t, func() error { return errors.Join(both.askIn("us"), only.askIn("us")) })

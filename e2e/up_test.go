@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
@@ -59,7 +60,7 @@ func TestUpResumesAndLeavesNothingBehind(t *testing.T) {
 			t.Errorf("after %v: %+v follows %+v", signal, next, first)
 		}
 	}
-	f.audit()
+	f.audit(monitor.KindStandIn) // SIGKILL ended every ledger replica together, which is a break
 }
 
 func TestAnyOneProcessMayDie(t *testing.T) {

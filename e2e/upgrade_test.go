@@ -3,22 +3,36 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/config/configfile"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
+	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// An upgrade of servers from the first release passes through the third, which knows no pools or regions.
-const firstRelease, secondRelease, thirdRelease, lastRelease = "65151fa", "04e153e", "68e117b", "dd575e06"
+// Only the last release's servers run beside today's. The earlier ones lend their phones and their nodes.
+const firstRelease, secondRelease, thirdRelease, fourthRelease, lastRelease = "65151fa", "04e153e", "68e117b", "dd575e06", "3c689641"
 
 // An overview is part of what "status --json" prints.
 type overview struct {
@@ -59,76 +73,178 @@ func buildCommit(t *testing.T, commit string) (program string) {
 	return filepath.Join(source, "bin", "blindlot")
 }
 
-func TestTheFirstReleasesClientIsAnsweredThroughAnUpgrade(t *testing.T) {
+// startOld runs a cluster of an earlier release, in which a killed server stays dead.
+func startOld(t *testing.T, program string, nodes int) *fleet {
+	f := newFleet(t)
+	f.startWith(exec.Command(program, "up", "--dir", f.dir, "--nodes", strconv.Itoa(nodes), "--no-restart"))
+	f.awaitLive(nodes)
+	return f
+}
+
+// askWith asks a question with another release's program.
+func (p *phone) askWith(program string) error {
+	out, err := exec.Command(program, p.args("still?")...).CombinedOutput()
+	return unless(err == nil && strings.TrimSpace(string(out)) == digest([]byte("still?")), "the old client: %v: %s", err, out)
+}
+
+// wantLives checks that every shard's life began so.
+func (f *fleet) wantLives(origin lives.Origin) {
+	f.t.Helper()
+	for _, shard := range f.status().Ledger.Shards {
+		if shard.Origin != origin.String() {
+			f.t.Fatalf("want a life that is %s: %+v", origin, shard)
+		}
+	}
+}
+
+func TestAColdUpgradeKeepsEveryTokenAndOldPhones(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds two releases")
 	}
 	takeTurn(t)
-	old, third, f := buildRelease(t), buildCommit(t, thirdRelease), newFleet(t)
-	before := spawn(t, exec.Command(old, "up", "--dir", f.dir, "--nodes", "4"), filepath.Join(t.TempDir(), "up.txt"))
-	stays, updates := f.phone(), f.phone()
-	oldAsk := func(p *phone) error {
-		out, err := exec.Command(old, p.args("still?")...).CombinedOutput()
-		return unless(err == nil && strings.TrimSpace(string(out)) == digest([]byte("still?")), "the old client: %v: %s", err, out)
-	}
-	eventually(t, func() error { return oldAsk(stays) })
-	ok(t, oldAsk(updates))
+	first, last := buildRelease(t), buildCommit(t, lastRelease)
+	f := startOld(t, last, 4)
+	stays, updates, w := f.phone(), f.phone(), f.wire()
+	ok(t, errors.Join(stays.askWith(first), updates.askWith(last)))
+	spent, unspent := w.spend(t), must(w.issuer.Mint(24))
 	// An installed app keeps the trust root that it shipped with.
 	shipped := must(os.ReadFile(f.Device()))
-	before.stop(syscall.SIGTERM)
-
-	started := func() {
+	restart := func() {
+		f.start()
 		stays.config = writeTemp(t, shipped)
 		if !strings.Contains(string(shipped), f.root().Relays[0]) { // Another cluster has taken its ports.
 			stays.config = f.Device()
 		}
 		f.awaitLive(4)
-		ok(t, oldAsk(stays))
+		f.wantLives(lives.Sealed)
+		f.wire().wantSpent(t, spent)
+		ok(t, stays.askWith(first))
 	}
-	startThird := func() {
-		output := filepath.Join(t.TempDir(), "up.txt")
-		f.up = spawn(t, exec.Command(third, "up", "--dir", f.dir), output)
-		eventually(t, func() error {
-			said := "\n" + string(must(os.ReadFile(output)))
-			return unless(strings.Contains(said, "\nready"), "up is not ready: %s", said)
-		})
-		started()
+	rows := f.processes()
+	f.up.stop(syscall.SIGKILL)
+	eventually(t, func() error { return survivors(rows) })
+	restart()
+	w = f.wire()
+	for _, tok := range unspent {
+		ok(t, w.ask(w.relay, w.seal(0, tok)))
 	}
-	runThird := func(args ...string) (lastLine string) {
-		out, err := exec.CommandContext(t.Context(), third, args...).Output()
-		if err != nil {
-			t.Fatalf("the third release's %v: %v: %s", args, err, out)
-		}
-		lines := strings.Split(strings.TrimSpace(string(out)), "\n")
-		return lines[len(lines)-1]
-	}
-	startThird()
+	spent = append(spent, unspent...)
 
-	// The operator provisions with the third release's program, and rolls out its node.
+	// The operator provisions, and rolls out the present node.
 	f.up.stop(syscall.SIGTERM)
-	var top map[string]any // The present Topology may have fields that the last release lacks.
-	ok(t, json.Unmarshal(must(os.ReadFile(f.Topology())), &top))
-	top["controller"] = map[string]string{"drain": "200ms"}
+	top := must(topology.Load(f.Topology()))
+	top.Controller.Drain = config.Duration(200 * time.Millisecond)
 	ok(t, configfile.Save(f.Topology(), top))
-	runThird("provision", "machines", "--topology", f.Topology(), "--dir", f.dir, "--party", string(provision.Operator))
-	startThird()
-	runThird("release", "rollout", "--dir", f.dir, runThird("release", "publish", "--dir", f.dir, "--binary", third+"-node"))
-
-	// The same follows with the present ones.
-	f.up.stop(syscall.SIGTERM)
-	f.start()
-	started()
-	f.up.stop(syscall.SIGTERM)
 	f.provision("machines", "--party", string(provision.Operator), "--fleet-down")
-	f.start()
-	started()
+	restart()
 	release := f.publish("{}")
 	succeed(t, "release", "rollout", "--dir", f.dir, release)
 	f.awaitLive(4)
-	ok(t, oldAsk(stays))
+	ok(t, stays.askWith(first))
 	if r := updates.ask(); r.Measurement != release {
 		t.Errorf("the updated phone got %+v", r)
 	}
+}
+
+// race offers each of a stream of new tokens to all gateways at once, until stop is called, which returns those that were accepted.
+func (w *wire) race(t *testing.T) (stop func() []token.Token) {
+	to := must(w.view.Admit(0, must(w.bundle(0)), w.now()))
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan []token.Token, 1)
+	go func() {
+		var accepted []token.Token
+		for sleep.For(ctx, 20*time.Millisecond) == nil {
+			var yeses atomic.Int32
+			var offers sync.WaitGroup
+			tok := w.token()
+			for i, gateway := range w.gateways {
+				offers.Go(func() {
+					// Copies that leave together mostly split the vote, and those that leave late meet a spent token.
+					time.Sleep(time.Duration(i*rand.IntN(3)) * time.Millisecond)
+					if w.ask(gateway, w.sealTo(to, tok)) == nil {
+						yeses.Add(1)
+					}
+				})
+			}
+			if offers.Wait(); yeses.Load() > 1 {
+				t.Errorf("a token was accepted %d times", yeses.Load())
+			} else if yeses.Load() == 1 {
+				accepted = append(accepted, tok)
+			}
+		}
+		done <- accepted
+	}()
+	stop = sync.OnceValue(func() []token.Token { cancel(); return <-done })
+	t.Cleanup(func() { stop() })
+	return stop
+}
+
+// keepAsking has a phone of another release ask one question after another, each of which must be answered, until stop is called.
+func (p *phone) keepAsking(t *testing.T, program string) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for sleep.For(ctx, 200*time.Millisecond) == nil {
+			if err := p.askWith(program); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	stop = func() { cancel(); asking.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+// The steps of CHANGELOG.md, up to the platforms, which TestServersOfTwoReleasesRunOneFleet replaces.
+func TestAnUpgradeUnderLoadLosesNoTokenAndThenTrustsNoDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds a release")
+	}
+	takeTurn(t)
+	old := buildCommit(t, lastRelease)
+	f := startOld(t, old, 2)
+	w := f.wire()
+	spent, unspent := w.spend(t), must(w.issuer.Mint(24))
+	stopRace, stopPhone := w.race(t), f.phone().keepAsking(t, old)
+
+	var replicas []string
+	var restores []func()
+	for _, role := range []mtls.Role{mtls.Log, mtls.Witness, mtls.Ledger, mtls.Issuer, mtls.Gateway, mtls.Relay} {
+		if role == mtls.Gateway {
+			wantFailure(t, run("ledger", "finish-upgrade", "--dir", f.dir), 1, "gateway-1")
+		}
+		for _, p := range f.processes(role) {
+			if f.kill(p.Name); role == mtls.Ledger {
+				replicas, restores = append(replicas, p.Name), append(restores, f.backup(p.Name))
+			}
+			f.restart(p.Name)
+		}
+	}
+	f.wantLives(lives.Trusting)
+	succeed(t, "ledger", "finish-upgrade", "--dir", f.dir)
+	f.wantLives(lives.Sealed)
+	w.awaitLedger(t)
+	stopPhone()
+	raced := stopRace()
+	t.Logf("%d tokens were accepted during the upgrade", len(raced))
+	if len(raced) < 20 {
+		t.Error("that is no load")
+	}
+	for _, tok := range unspent {
+		ok(t, w.ask(w.relay, w.seal(0, tok)))
+	}
+	spent = slices.Concat(spent, raced, unspent)
+	w.wantSpent(t, spent)
+
+	// Every replica returns on the disk that it had under the old release.
+	f.kill(replicas...)
+	for _, restore := range restores {
+		restore()
+	}
+	f.restart(replicas...)
+	f.awaitTokenEpoch(2)
+	f.wantRefused(w, problem.TokenExpired, slices.Concat(raced[len(raced)-20:], unspent))
+	f.phone().ask()
 }
 
 // A fleet may still run a node that is older than its servers. Today's serve the last two releases', and say why they refuse older ones.
@@ -144,7 +260,7 @@ func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 	}{
 		{firstRelease, false, "up.txt", "takes only envelopes of version 1: roll out a newer one"},
 		{secondRelease, true, "logs/platform-1.log", "too old to front a model server: roll out a newer one"},
-		{thirdRelease, true, "", ""},
+		{fourthRelease, true, "", ""},
 		{lastRelease, true, "", ""},
 	} {
 		t.Run(c.commit, func(t *testing.T) {

@@ -147,7 +147,10 @@ type sealed struct {
 }
 
 func (w *wire) seal(seat attest.Seat, tok token.Token) sealed {
-	to := must(w.view.Admit(seat, must(w.bundle(seat)), w.now()))
+	return w.sealTo(must(w.view.Admit(seat, must(w.bundle(seat)), w.now())), tok)
+}
+
+func (w *wire) sealTo(to *view.Recipient, tok token.Token) sealed {
 	s := sealed{question: randomBytes(100), token: tok, sealer: must(v1phone.Seal(to, tok.Digest(), w.now()))}
 	head := bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: exchange.AskPath}
 	s.envelope = must(s.sealer.Append(nil, head.Append(nil, s.question), true))
