@@ -120,6 +120,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [exact-quota](exact-quota.md): An exact quota
 - [issuers-in-faults](issuers-in-faults.md): Issuers beside a stopped shard, a break and a silent peer
 - [stand-in-keys](stand-in-keys.md): How phones and gateways get past a lost token key
+- [lives-in-the-log](lives-in-the-log.md): The log's side of a ledger that trusts no disk
 - [fresh-checkpoints](fresh-checkpoints.md): Who may say that nothing later exists
 - [replacement-ids](replacement-ids.md): A replacement has a random ID
 - [judged-once](judged-once.md): Judging a question once

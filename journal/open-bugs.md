@@ -11,17 +11,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 
 | Bug | Expected to fail | Why it is open |
 |---|---|---|
-| An old gateway spends again on a replaced quorum | `ledger.AGatewayOfTheLastReleaseSpendsAgainOnAReplacedQuorum` | [Attempt](lost-data-that-stays.md#the-ledger) |
-| A restart hides three old disks | `sim.ARestartHidesThreeOldDisks` | [Attempt](bugs/restart-hides-two-old-disks.md) |
-| Two old disks and an old spender | `sim.AnOldDiskThatMissedAPeersRefillVoidsNothing` | [The rest of a fix](bugs/restart-before-voiding-forgets-a-refill.md) |
-| Before a voiding has been copied | `sim.PeersAcceptATokenAgainUntilOneHasCopiedTheVoiding` | [The rest of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
-| A downgrade drops a pending void | **None.** It needs the programs of `dd575e06`. An independent test, by a model, saw it once | [That release cannot read the mark](bugs/restart-before-voiding-forgets-a-refill.md) |
-| A needless void beside a lost disk | `sim.ASpenderOfTheLastReleaseFindsADiskOldTooLate`, `sim.AReplicaThatRestartsBesideALostDiskIsFoundOldTooLate` | [A proof, and an attempt](lost-data-that-stays.md#the-ledger) |
-| The same after two disks in turn | `sim.TwoDisksThatWentBackInTurnVoidAShardThatHasRestarted`, `sim.ASpenderThatReturnsAsTheSecondOfTwoOldDisksStartsVoidsTheShard` | The cost of [two](bugs/restart-hides-two-old-disks.md) [fixes](bugs/early-spender-shows-only-one-disk.md) |
-| The same for one disk | `sim.AnEmptyDiskBesideAPeerThatRestartsTwiceVoidsTheShard` | [The cost of a fix, and an attempt that accepted a token twice](bugs/early-spender-shows-only-one-disk.md) |
-| The same after a peer's refill | `sim.ASpenderOfTheLastReleaseVoidsAfterAPeersRefill` | [The cost of a fix](bugs/old-gateway-reaches-old-disks-in-turn.md) |
-| Two old disks void a shard of five | `sim.TwoOldDisksVoidAShardOfFiveWhileAThirdReplicaIsDown` | [The cost of a fix](bugs/spender-reaches-old-disks-in-turn.md). An independent test, by a model, saw it twice |
-| One void too many | `sim.AShardThatLosesItsDisksTwiceInAnEpochIsVoidedOnceMore`, `sim.AReplicaThatWentDownBeforeItVoidedVoidsALaterEpoch` | [Attempt](bugs/shard-voided-once-more.md), and [the cost of a fix](bugs/crash-forgets-an-old-peer.md) |
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | Script `browser-loses-two-relays` | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
@@ -61,7 +50,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](standby-connections.md) |
 | No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |
 | An old folder lacks a new zone | `controller.AnOldConfigPutsAPoolsSeatInAnotherRegion`. None for a new pool | [The rest of a fix](bugs/new-zone-joins-first-region.md) |
-| Servers of `68e117b` refuse new folders | `e2e.AGatewayOfTheThirdReleaseRefusesANewFolder` | [Choice](bugs/new-folders-stop-old-servers.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
 | The PROXY protocol | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady` | Not tried |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |

@@ -1,0 +1,70 @@
+# The log's side of a ledger that trusts no disk
+
+## The problem
+
+A ledger replica now earns its vote from voting peers or from the log, and never from its own disk. That leaves the controller three decisions:
+when a shard begins a new life, which epochs that life may have, and what phones pay with once a shard has lost its spends.
+
+`3c689641` answered a void by rotating the key once its promise had run out. With every disk of the only shard emptied in the key's first hour, no phone got an answer until that hour ended.
+A stopped shard was never answered at all: with one of two down, one question in eight failed for as long as it was down.
+
+## When to found a life
+
+The rule is a machine with no I/O and no clock, `controller/founding`, so that the ledger's simulation drives the code that ships.
+
+| Question | Tried or weighed | Chosen, and why |
+|---|---|---|
+| Who decides that a voter seals | A timer in the replica, after 5 s without a quorum | The controller asks. With a timer, replicas that are cut from each other found a life every 5 s, and a partition needs the log |
+| How long a break waits for seals | A flat 5 s after 2 s of patience. That was built first | Until the replicas that could complete a quorum of seals have been silent for 10.5 s. The flat wait lost tokens to a pause of 9.5 s, and made a shard wait 7 s for a replica that had been dead for an hour |
+| A quorum of agreeing seals | Wait 2 s like any other founding | At once. Nothing can follow such a quorum, so waiting only lengthens a planned restart |
+| A leader that is new, or was paused | Trust its reports | It listens for 3 s, unless it hears every place. Otherwise it would take a sound voter for a lost one |
+| A shard in life 0 | The usual count of voters | Only a quorum of applicants counts. Replicas of `3c689641` send no reports, so one empty disk beside them would have broken a sound shard |
+| A voter that the leader does not hear | Take it for lost. That was built first | Nobody is asked to seal while most gateways reach a voting quorum. In a simulated fleet one replica restarted while a second was cut from it and from the log. The third was asked to seal, and a serving shard broke after 13 s |
+| A founder that has not yet seen its manifest | An applicant of the wrong life | It counts as a voter. Otherwise a slow mirror has its fellow founder asked to seal |
+
+Three things that the model had no need of:
+
+- **A new shard is `Unborn`, and never in life 0.** The first manifest lists it with no epoch, so its first life is founded like a break that loses nothing. A fleet therefore no longer needs its ledger to vote before the first release.
+- **Life numbers rise across retired shards.** If a new shard took a retired one's number and began again at 1, the old machines' seals of life 1 would agree, and would pass for its own. The record keeps one floor for that.
+- **A shard that no epoch uses gets lives too.** The first version listed only the config's shards. The manual has operators start a new shard, wait until it is ready, and only then give it epochs, so they would have waited for ever.
+
+## What phones pay with after a break
+
+| Option | Result |
+|---|---|
+| Rotate early in the main field | Every released phone refuses the manifest with `short-lived-key`, also if only one shard of five broke |
+| Wait for the promise | Up to an hour of failures |
+| A stand-in in an extension (chosen) | Released phones keep the old key, and lose only the broken shards' tokens. New phones move at once, within a bound on how fast keys change |
+
+The controller keeps the phones' debt itself, and obeys it for ordinary rotations too. It logs that time only while stand-ins have pushed it beyond the key's promise, so a steady fleet's views do not grow by it.
+One manifest names the key, maps its epoch and gives that epoch to each shard that votes, so a break costs two entries: the founding, and then the key.
+
+The old key stays accepted unless half or more of some region's shards are lost to it. A phone that holds only worthless tokens would otherwise try up to four for one question.
+
+## Mapping a stopped shard away
+
+- **The time runs only while the rest could carry the load.** Timing the stop alone was the first plan. After an outage of the whole ledger, the first shard to return would then have had the second mapped away at once, though that was a moment behind.
+- **11 s, and not 10.** Mapping away costs every phone its tokens. A shard that was away for 10 s needs a moment more to vote, and a break may be founded at 10.5 s. With 12 s the last late answer came 18.6 s after a power cut, too near the promised 20.
+- **Gateways report every shard of their config,** and not only those in use. A shard that the controller hears and gateways miss would otherwise be mapped back in with the next key, and two such shards would use up the hour's keys between them.
+- **No token epoch is mapped ahead any more.** A new shard, region or digest key therefore takes effect one key sooner. We tried letting `up` open a region by an ordinary rotation: in a folder of an earlier release the next epoch was mapped already, and the region waited an hour.
+
+## The upgrade
+
+Life 1 is ordered once one leader has seen every gateway, issuer, log replica and ledger replica run this release for an hour. The hour is kept in the leader's memory, so a change of leader only lengthens it.
+A server that is silent for under two minutes does not restart it. A server that is gone for good blocks it, and an alert then points to `ledger finish-upgrade`.
+
+We did not give `up` folders a `min_key_lifetime` of 10 s, as the design's review proposed. A planned stop leaves seals, and stand-ins cover three crashes in an hour. A development fleet that keeps production's limit also shows what users would meet.
+
+## Measured
+
+One run each, of real processes on four busy cores. The figures for `3c689641` are from earlier runs of the same scripts.
+
+| Fault | `3c689641` | Now |
+|---|---|---|
+| A shard and its spenders return on one snapshot | 100 of 100 tokens accepted twice | 0 of 100 |
+| The only shard loses every disk in a key's first hour | No answer for that hour | 5 of 5 phones answered at the first look, after 15 s |
+| One replica is off and a second restarts, in one shard of two | 52 of 349 questions failed | 0 of 356 |
+| One shard of two stays down beside a busy account | No token after about 2,600 | 0 of the last 263 questions lacked one |
+| An upgrade of every server but the platforms, one at a time, while each token is offered to three gateways | | 140 tokens accepted, none twice. The unspent ones were accepted afterwards, and a phone of `3c689641` got every answer |
+
+In the simulated fleet of `controller/scenario`, the last late answer came 3.6 to 6.8 s after a broken shard's return, over six breaks in a key's first hour.
