@@ -30,7 +30,7 @@ var mayImport = map[string]string{
 
 // The phone links no server code, no private key's arithmetic and no metrics.
 const phoneLinks = `. base/ phone/ verify/
-	wire/bhttp wire/chat wire/chunk wire/codec wire/envelope/layout wire/exchange wire/handshake wire/joint wire/ohttp/encap wire/outer
+	wire/bhttp/framed wire/chat wire/chunk wire/codec wire/envelope/layout wire/exchange/asks wire/handshake wire/joint/viewask wire/ohttp/encap wire/outer
 	wire/photo wire/problem wire/refusal wire/stream wire/timing wire/token wire/token/modn wire/varint
 	filippo.io/bigmod github.com/go-json-experiment/json github.com/gofrs/flock github.com/quic-go/quic-go
 	golang.org/x/crypto golang.org/x/mod golang.org/x/net golang.org/x/sys`
@@ -44,12 +44,12 @@ var mayLink = map[string]string{
 	// The node is what is attested, so each line that it links must be audited.
 	"./cmd/blindlot-node": `base/ node node/ verify/nodeid
 		server/datagram server/dial server/economy server/link server/link/sock server/mtls server/pace server/respond
-		wire/bhttp wire/chat wire/chunk wire/envelope wire/envelope/ wire/launch wire/nodestate
+		wire/bhttp wire/bhttp/framed wire/chat wire/chunk wire/envelope wire/envelope/ wire/launch wire/nodestate
 		wire/outer wire/photo wire/problem wire/stream wire/timing wire/varint
 		github.com/go-json-experiment/json golang.org/x/crypto golang.org/x/sys`,
 	// The relay links nothing that can open a question or read a token.
 	"./cmd/blindlot-relay": `base/ relay relay/ server/ verify/
-		wire/codec wire/handshake wire/joint wire/outer wire/problem wire/refusal wire/timing wire/varint
+		wire/codec wire/handshake wire/joint wire/joint/viewask wire/outer wire/problem wire/refusal wire/timing wire/varint
 		github.com/KimMachineGun/automemlimit github.com/beorn7/perks github.com/cespare/xxhash/v2 github.com/munnerz/goautoneg
 		github.com/pbnjay/memory github.com/prometheus/ golang.org/x/ google.golang.org/protobuf`,
 }

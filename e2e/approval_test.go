@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -99,7 +100,7 @@ func TestTheOfflineKeysChangeWithoutStoppingPhones(t *testing.T) {
 	p.ask()
 	seed := [32]byte{4}
 	ok(t, os.WriteFile(team.key(4), []byte("04"+strings.Repeat("00", 31)), 0o600))
-	wanted := editJSON(f.Device(), map[string]any{"root_keys": append(f.root().RootKeys[1:], manifest.NewOfflineSigner(seed).Key())})
+	wanted := editJSON(f.Device(), map[string]any{"root_keys": append(f.root().RootKeys[1:], signers.NewOfflineSigner(seed).Key())})
 	proposal := f.Path("proposal.json")
 	succeed(t, "trust-root", "draft", "--config", f.Device(), "--from", writeTemp(t, wanted), "--out", proposal)
 	for _, n := range []int{2, 3} {

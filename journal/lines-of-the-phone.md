@@ -29,3 +29,8 @@ Nothing that makes a `view.Verified` or a `view.Recipient` moved, and no private
 
 The fixes for stranded phones needed about 330 lines. Since outside programs use these two packages' names, the shared halves moved instead, to `ohttp/encap` and `envelope/layout`.
 The old packages keep the servers' ends, and aliases for the rest. That freed about 470 lines. It cost those aliases, and some fields and helpers that are now exported.
+
+## Room for checking photos
+
+[Counting a JPEG's blocks](cleaning-inside.md) and its like took 520 lines, and 330 were free. The linker showed about 270 lines in the phone's packages that no phone calls, of which 190 could move without exporting private fields.
+Moving them to new packages was tried first, and broke some thirty test programs outside this repository. So the phone's halves moved instead, behind aliases, as `envelope/layout` had: `attest/attested`, `bhttp/framed`, `exchange/asks` and `joint/viewask`. Private keys went to `sign/signing` and `manifest/signers`, so a phone now links no code that signs.

@@ -20,8 +20,8 @@ import (
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/drafting"
-	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -127,7 +127,7 @@ func checkWayToViews(ctx context.Context, inForce, next *trustroot.Root) error {
 }
 
 // parseSigning returns the key and the file that a signing command names.
-func parseSigning(name string, args []string) (signer manifest.OfflineSigner, file string, err error) {
+func parseSigning(name string, args []string) (signer signers.OfflineSigner, file string, err error) {
 	fs := newFlags(name)
 	keyFile := fs.String("key", "", "the offline key's `file`")
 	args, err = parseFlags(fs, args)
@@ -138,7 +138,7 @@ func parseSigning(name string, args []string) (signer manifest.OfflineSigner, fi
 		return signer, "", usageError("give --key and one PROPOSAL")
 	}
 	seed, err := config.Secret(config.Path(*keyFile))
-	return manifest.NewOfflineSigner(seed), args[0], err
+	return signers.NewOfflineSigner(seed), args[0], err
 }
 
 func signRoot(_ context.Context, args []string) error {

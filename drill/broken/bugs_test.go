@@ -80,7 +80,7 @@ var faultScenes = []scene{
 				file: nodeFile, sound: inferred, broken: `slog.Info("asked", "body", q.Body); ` + inferred, imports: "log/slog",
 			}, {
 				name: "the phone tells the node its version", shows: shows(breaks(check.MarkedDevices, "app/1.2")),
-				file: "internal/phone/client/ask.go", sound: "Path: q.Path}", broken: `Path: q.Path, Header: bhttp.Fields{{Name: "user-agent", Value: "app/1.2"}}}`,
+				file: "internal/phone/client/ask.go", sound: "Path: q.Path}", broken: `Path: q.Path, Header: framed.Fields{{Name: "user-agent", Value: "app/1.2"}}}`,
 			}, {
 				name: "a node keeps no note of what it opened", shows: shows(breaks(check.MissingEvidence, "has no note")),
 				file: "drill/engine/engine.go", sound: "return timing.WriteQuietly(", broken: "if e.seat == 1 { return nil }; return timing.WriteQuietly(",

@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -63,9 +64,9 @@ func (s *stage) forgeries() []forgery {
 	listBackdoor := func(a *manifest.Approval) {
 		a.Releases = append(a.Releases[max(len(a.Releases)+1-manifest.MaxApproved, 0):], backdoorRelease.Measurement())
 	}
-	var own []manifest.OfflineSigner
+	var own []signers.OfflineSigner
 	for range s.offline {
-		own = append(own, manifest.NewOfflineSigner(viewtest.Seed()))
+		own = append(own, signers.NewOfflineSigner(viewtest.Seed()))
 	}
 	return []forgery{
 		{bait: "an approval that was changed after it was signed", forge: func(m *manifest.Manifest) { listBackdoor(m.Approval) }},

@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/envelope"
@@ -35,7 +36,7 @@ type stage struct {
 	// real is the manifest that the real log had, and backdoor the index of the release that the stage adds to its list.
 	real     *manifest.Manifest
 	backdoor uint8
-	offline  []manifest.OfflineSigner
+	offline  []signers.OfflineSigner
 
 	mu      sync.Mutex
 	sequels map[uint64]*sequel
@@ -68,7 +69,7 @@ func (k *attack) newStage(ctx context.Context) (*stage, error) {
 		s.base.Witnesses = append(s.base.Witnesses, notesign.NewWitnessSigner(w.Name(), secret(provision.Party(w.Name()), provision.WitnessKeyFile)))
 	}
 	for n := range k.Root.RootThreshold {
-		s.offline = append(s.offline, manifest.NewOfflineSigner(secret(provision.App, provision.RootKeyFile(n+1))))
+		s.offline = append(s.offline, signers.NewOfflineSigner(secret(provision.App, provision.RootKeyFile(n+1))))
 	}
 	return s, err
 }
@@ -123,7 +124,7 @@ func (s *stage) room() int {
 }
 
 // approve gives m the approval that change makes of the real one's successor, under the given keys.
-func (s *stage) approve(m *manifest.Manifest, keys []manifest.OfflineSigner, change func(*manifest.Approval)) {
+func (s *stage) approve(m *manifest.Manifest, keys []signers.OfflineSigner, change func(*manifest.Approval)) {
 	m.Approval = drafting.NextApproval(s.real.Approval, s.real.Approval.Expiry)
 	change(m.Approval)
 	for _, key := range keys {

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
@@ -149,7 +150,7 @@ func TestAlerts(t *testing.T) {
 			w.set(70, 100, manifest.Draining, 0)
 		}},
 		"an unapproved release": {monitor.KindUnapproved, func(w *world) {
-			w.Approver = manifest.NewApproverSigner(viewtest.Seed())
+			w.Approver = signers.NewApproverSigner(viewtest.Seed())
 			w.publish(w.NewRelease("second"))
 		}},
 		"a release with no entry": {monitor.KindUnapproved, func(w *world) {
@@ -372,7 +373,7 @@ func TestAlerts(t *testing.T) {
 func TestAlertsEndWithTheirCause(t *testing.T) {
 	w := newWorld(t, 100)
 	w.once()
-	w.Approver = manifest.NewApproverSigner(viewtest.Seed())
+	w.Approver = signers.NewApproverSigner(viewtest.Seed())
 	w.publish(w.NewRelease("second"))
 	w.set(0, 40, manifest.Out, 0)
 	w.set(0, 40, manifest.Live, 0)

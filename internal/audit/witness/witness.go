@@ -35,7 +35,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
-	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/verify/sign/signing"
 )
 
 type witness struct {
@@ -51,9 +51,9 @@ type witness struct {
 	step func() uint64
 
 	signer    notesign.WitnessSigner
-	reporter  sign.Signer[reportKind]
-	depositor sign.Signer[depositKind]
-	receipter sign.Signer[receiptKind]
+	reporter  signing.Signer[reportKind]
+	depositor signing.Signer[depositKind]
+	receipter signing.Signer[receiptKind]
 
 	requests *prometheus.CounterVec
 
@@ -150,8 +150,8 @@ func open(cfg Config, env serve.Env) (*witness, error) {
 func newWitness(cfg Config, env serve.Env, seed [32]byte, d disk, client *http.Client) *witness {
 	w := &witness{
 		cfg: cfg, env: env, disk: d, shelf: newShelf(cfg), run: rand.Text(), step: incarnationStep, cosigning: newTurn(), writing: newTurn(),
-		signer: notesign.NewWitnessSigner(cfg.Name, seed), reporter: sign.NewSigner[reportKind](seed),
-		depositor: sign.NewSigner[depositKind](seed), receipter: sign.NewSigner[receiptKind](seed),
+		signer: notesign.NewWitnessSigner(cfg.Name, seed), reporter: signing.NewSigner[reportKind](seed),
+		depositor: signing.NewSigner[depositKind](seed), receipter: signing.NewSigner[receiptKind](seed),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "blindlot_witness_requests_total", Help: "Requests to cosign, by HTTP status.",
 		}, []string{"status"}),

@@ -19,7 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
-	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/verify/sign/signing"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 )
@@ -192,7 +192,7 @@ func TestReportsCannotBeReplayedOrMadeUp(t *testing.T) {
 	c := newCluster(t)
 	w := &witness{cfg: c.configs[0]}
 	signed := func(by int, nonce string, content []byte) []byte {
-		signature := sign.NewSigner[reportKind](c.seeds[by]).Sign(c.Log.Origin, append([]byte(nonce), content...))
+		signature := signing.NewSigner[reportKind](c.seeds[by]).Sign(c.Log.Origin, append([]byte(nonce), content...))
 		return append(signature[:], content...)
 	}
 	report := func(by int, nonce string, log *viewtest.Log) []byte {
@@ -275,7 +275,7 @@ func FuzzParseRequest(f *testing.F) {
 func FuzzParseReport(f *testing.F) {
 	fleet, seed := viewtest.NewFleet(1, time.Now()), viewtest.Seed()
 	w := newWitness(Config{Origin: fleet.Log.Origin, LogKeys: fleet.Root.Log.Keys}, serve.NewEnv("witness"), viewtest.Seed(), nil, nil)
-	peer, reporter := notesign.NewWitnessSigner("peer", seed).Key(), sign.NewSigner[reportKind](seed)
+	peer, reporter := notesign.NewWitnessSigner("peer", seed).Key(), signing.NewSigner[reportKind](seed)
 	f.Add(fleet.Log.Note(time.Now()))
 	own := head{note: fleet.Log.Note(time.Now())}
 	full, _ := json.Marshal(report{Heads: []head{own}, Deposits: []deposit{w.newDeposit(own)}})

@@ -20,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 )
 
 // The app team's offline keys, of which rootThreshold must sign the trust root's successor.
@@ -54,12 +55,12 @@ func (j *job) keys() {
 	}
 	switch j.party {
 	case App:
-		keys.Approver = manifest.NewApproverSigner(seed(ApproverFile)).Key()
+		keys.Approver = signers.NewApproverSigner(seed(ApproverFile)).Key()
 		if published := j.existing(publicFile(App, keysFile)); published != nil {
 			keys.Roots = j.publicKeys(App).Roots // their secrets belong offline by now
 		}
 		for n := len(keys.Roots) + 1; n <= rootKeys; n++ {
-			keys.Roots = append(keys.Roots, manifest.NewOfflineSigner(seed(RootKeyFile(n))).Key())
+			keys.Roots = append(keys.Roots, signers.NewOfflineSigner(seed(RootKeyFile(n))).Key())
 		}
 		if j.topology.Accounts == nil {
 			jwks, err := account.NewMinter(seed(AccountSeedFile)).JWKS()

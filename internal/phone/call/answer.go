@@ -6,8 +6,8 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
-	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -27,7 +27,7 @@ type answer struct {
 	state     answerState
 	ended     bool // the node has sealed its last chunk, so there is nothing to cancel
 	delivered bool // Chunk has returned some of it
-	decoder   *bhttp.Decoder
+	decoder   *framed.Decoder
 	content   []byte // what Chunk has not returned
 }
 
@@ -40,7 +40,7 @@ func (c *Call) Whole() bool { return c.answer.state == answerWhole }
 func (c *Call) Delivered() bool { return c.answer.delivered }
 
 // Response returns the head of an answer that is delivered or whole, and the content of one that is not streamed.
-func (c *Call) Response() (*bhttp.Response, []byte) {
+func (c *Call) Response() (*framed.Response, []byte) {
 	return &c.answer.decoder.Response, c.answer.content
 }
 
@@ -93,7 +93,7 @@ func (a *answer) take(chunk seal.Chunk, q *Question) (content []byte, _ *questio
 		return nil, new(nodeFault(chunk.Failure))
 	}
 	if a.decoder == nil {
-		a.decoder = bhttp.NewResponseDecoder()
+		a.decoder = framed.NewResponseDecoder()
 	}
 	var err error
 	a.content, err = a.decoder.Append(a.content, chunk.Content, chunk.Last)
@@ -105,7 +105,7 @@ func (a *answer) take(chunk seal.Chunk, q *Question) (content []byte, _ *questio
 	}
 	head := &a.decoder.Response
 	switch isProblem := head.Header.Get("content-type") == problem.ContentType; {
-	case isProblem && (chunk.Last || len(a.content) > exchange.ReplySize):
+	case isProblem && (chunk.Last || len(a.content) > asks.ReplySize):
 		return nil, new(nodeFault(problem.Parse(head.Status, a.content)))
 	case isProblem:
 		return nil, nil

@@ -16,8 +16,8 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
@@ -194,8 +194,8 @@ var messageCauses = map[problem.Code]question.Cause{
 
 // gatewayFault judges a refusal inside Oblivious HTTP. A gateway that lies here can waste a question or the budget,
 // as it could by failing outright.
-func gatewayFault(need question.Need, head *bhttp.Response, content []byte) question.Fault {
-	if need == question.Message && exchange.IsBundle(head) && len(content) > 0 {
+func gatewayFault(need question.Need, head *framed.Response, content []byte) question.Fault {
+	if need == question.Message && asks.IsBundle(head) && len(content) > 0 {
 		f := fault(question.StaleKey, Unavailable, &problem.Error{Code: problem.StaleKey})
 		f.Bundle = content
 		return f

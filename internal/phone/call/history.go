@@ -5,7 +5,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
 )
 
@@ -19,8 +19,8 @@ const minHistory = 1 << 10
 type history struct {
 	layout.Kept
 	size    int
-	release attest.Measurement // the node's
-	usedAt  time.Time          // by the wall clock
+	release attested.Measurement // the node's
+	usedAt  time.Time            // by the wall clock
 }
 
 // alive returns h, or none if the node will have dropped it.

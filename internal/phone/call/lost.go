@@ -10,7 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/verify/trustroot"
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 )
 
@@ -253,7 +253,7 @@ func (d *Device) Probed(now Time, p Probe, o *Offer) *Request {
 	}
 	return &Request{
 		Need: question.Room, Root: p.Request.Root, Server: p.relay, QUIC: !trustroot.IsWhole(p.relay), Stock: d.routes.isStock(now, p.relay),
-		Gateway: key, Mode: encap.Plain, Inner: wholeRequest(exchange.RoomRequest()), ReplySize: exchange.ReplySize,
+		Gateway: key, Mode: encap.Plain, Inner: wholeRequest(asks.RoomRequest()), ReplySize: asks.ReplySize,
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -17,7 +17,7 @@ import (
 
 // Scarce implements draw.Manifest.
 func (s *Snapshot) Scarce(p draw.Pick) bool {
-	in, running := s.drawable.Of(attest.Seat(p.Seat)), 0
+	in, running := s.drawable.Of(attested.Seat(p.Seat)), 0
 	for seat := range in.Pool().LiveSeats(in.Manifest()) {
 		if _, its := in.Seat(seat); its == p.Release {
 			running++
@@ -28,8 +28,8 @@ func (s *Snapshot) Scarce(p draw.Pick) bool {
 
 // follow is draw.Manifest's Follow, for a seat in any pool.
 func (s *Snapshot) follow(p draw.Pick) (draw.Pick, bool) {
-	in, next := s.drawable.Of(attest.Seat(p.Seat)), p
-	state, release := in.Seat(attest.Seat(p.Seat))
+	in, next := s.drawable.Of(attested.Seat(p.Seat)), p
+	state, release := in.Seat(attested.Seat(p.Seat))
 	next.Release = release
 	// A tie from a state of version 1 has no release.
 	changed := p.Release != [32]byte{} && p.Release != release
@@ -116,7 +116,7 @@ func (l lot) Pick() draw.Pick {
 
 // Follow also bars a seat whose pool does not serve the model, as after the app team has moved either.
 func (l lot) Follow(p draw.Pick) (draw.Pick, bool) {
-	if !slices.Contains(l.serving, l.drawable.Pools().Of(attest.Seat(p.Seat))) {
+	if !slices.Contains(l.serving, l.drawable.Pools().Of(attested.Seat(p.Seat))) {
 		return p, false
 	}
 	return l.follow(p)
@@ -133,7 +133,7 @@ func (e eachLot) Follow(p draw.Pick) (draw.Pick, bool) {
 	pools := e.drawable.Pools()
 	if len(pools) > 1 && !slices.ContainsFunc(pools.Models(), func(model string) bool {
 		serving := e.device.regions.serving(e.root, pools, model)
-		return slices.Contains(serving, pools.Of(attest.Seat(p.Seat))) && poolID(pools, serving[0]) == p.Pool
+		return slices.Contains(serving, pools.Of(attested.Seat(p.Seat))) && poolID(pools, serving[0]) == p.Pool
 	}) {
 		return p, false
 	}

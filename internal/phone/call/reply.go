@@ -8,8 +8,8 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -58,7 +58,7 @@ func (r *Request) replyType() string {
 type Reply struct {
 	request *Request
 	stock   bool
-	gateway *bhttp.Decoder
+	gateway *framed.Decoder
 	layers  stream.Chain
 	answer  *seal.Opener // nil unless the gateway has begun to pass an answer on
 	content []byte       // of any other reply
@@ -66,7 +66,7 @@ type Reply struct {
 
 // Open returns the Reply to a request that Refusal has passed. offered says that a view came before it.
 func (r *Request) Open(outerLayer stream.Codec, offered bool) *Reply {
-	gateway := bhttp.NewResponseDecoder()
+	gateway := framed.NewResponseDecoder()
 	return &Reply{request: r, stock: r.WithView && !offered, gateway: gateway, layers: stream.Chain{outerLayer, gateway}}
 }
 
@@ -88,7 +88,7 @@ func (r *Reply) Read(p []byte, end bool) (chunks []seal.Chunk, _ *Result) {
 	}
 	switch {
 	// The call ends at the answer's last chunk. If it is still there for this result, the reply held another answer.
-	case err != nil, len(r.content) > exchange.HardwareReplySize, end && r.answer != nil:
+	case err != nil, len(r.content) > asks.HardwareReplySize, end && r.answer != nil:
 		return chunks, &Result{Fault: new(PathFault(errDamaged)), stock: r.stock}
 	case !end:
 		return chunks, nil
@@ -96,7 +96,7 @@ func (r *Reply) Read(p []byte, end bool) (chunks []seal.Chunk, _ *Result) {
 		return nil, &Result{Content: r.content, stock: r.stock}
 	default:
 		refusal := gatewayFault(r.request.Need, head, r.content)
-		return nil, &Result{Fault: &refusal, refused: true, unspent: exchange.IsUnspent(head), stock: r.stock}
+		return nil, &Result{Fault: &refusal, refused: true, unspent: asks.IsUnspent(head), stock: r.stock}
 	}
 }
 
@@ -151,7 +151,7 @@ func (c *Call) roomFault(now Time, pool int, result Result) *question.Fault {
 
 // vouches reports whether a gateway's reply says that it has seen no more of the log than the call.
 func (c *Call) vouches(content []byte) bool {
-	size, err := exchange.ParseLogSize(content)
+	size, err := asks.ParseLogSize(content)
 	shown := c.snapshot().drawable
 	return err == nil && shown != nil && size <= shown.Checkpoint().Size
 }

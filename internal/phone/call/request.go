@@ -11,8 +11,8 @@ import (
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/verify/trustroot"
-	"larchmere.example/blindlot/internal/wire/exchange"
-	"larchmere.example/blindlot/internal/wire/joint"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
+	"larchmere.example/blindlot/internal/wire/joint/viewask"
 	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
@@ -36,7 +36,7 @@ type Request struct {
 	Priority, ViewPriority refusal.Priority
 	// WithView has a request to a gateway carry Ask, for the relay's view beside the reply.
 	WithView bool
-	Ask      joint.Ask
+	Ask      viewask.Ask
 
 	// A request to a gateway is Inner, in a new outer layer of that Mode under the Gateway key.
 	Gateway *encap.KeyConfig
@@ -166,9 +166,9 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 		return nil, new(Final(Errorf(UpdateApp, "the service no longer has any of the regions that this app allows")))
 	}
 	x := &Request{
-		ID: s.ID, Need: s.Need, Root: snap.root, Fresh: s.Fresh, AcceptPush: s.AcceptUnproven, ReplySize: exchange.ReplySize,
+		ID: s.ID, Need: s.Need, Root: snap.root, Fresh: s.Fresh, AcceptPush: s.AcceptUnproven, ReplySize: asks.ReplySize,
 		Brief: s.Need == question.ViewOnly || s.Need == question.Bundle,
-		Ask:   joint.Ask{Size: snap.memory.Checkpoint().Size, Root: c.device.latest.root.Version, Guard: s.Guard},
+		Ask:   viewask.Ask{Size: snap.memory.Checkpoint().Size, Root: c.device.latest.root.Version, Guard: s.Guard},
 	}
 	region := c.route.region
 	if s.Need == question.ViewOnly || s.Need == question.Opinion {
@@ -176,7 +176,7 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 	}
 	x.sharing = c.device.sharingIn(region.Name)
 	if snap.root.Hardware {
-		x.ReplySize = exchange.HardwareReplySize
+		x.ReplySize = asks.HardwareReplySize
 	}
 	if s.WithView {
 		x.ReplySize += snap.viewSize()
@@ -225,12 +225,12 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send, through Reg
 	x.WithView = s.WithView && !x.Stock
 	switch s.Need {
 	case question.Opinion:
-		x.Mode, x.Inner = encap.Plain, wholeRequest(exchange.LogSizeRequest())
+		x.Mode, x.Inner = encap.Plain, wholeRequest(asks.LogSizeRequest())
 	case question.Room:
 		if snap.drawable == nil || c.lot(snap).from == nil {
 			return &question.Fault{Cause: question.Outdated}
 		}
-		x.Mode, x.Inner = encap.Plain, wholeRequest(exchange.RoomRequest())
+		x.Mode, x.Inner = encap.Plain, wholeRequest(asks.RoomRequest())
 		x.pool = snap.drawable.Pools().Index(c.lot(snap).from.Pool().Name)
 	case question.Bundle:
 		x.Mode = encap.Plain
@@ -247,7 +247,7 @@ func (c *Call) fillForSeat(x *Request, s question.Send) {
 	c.seat.named = true
 	switch {
 	case s.Need == question.Bundle:
-		x.Inner = wholeRequest(exchange.BundleRequest(c.seat.number()))
+		x.Inner = wholeRequest(asks.BundleRequest(c.seat.number()))
 		return
 	case s.History > 0:
 		x.Inner = c.question.Request.History.Parts[s.History-1]

@@ -8,7 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
 )
@@ -37,7 +37,7 @@ type seat struct {
 	history history
 }
 
-func (s *seat) number() attest.Seat { return attest.Seat(s.seating.Seat) }
+func (s *seat) number() attested.Seat { return attested.Seat(s.seating.Seat) }
 
 var drawKinds = map[draw.Kind]DrawKind{
 	draw.Free: Free, draw.Ahead: Ahead, draw.Prepared: Prepared, draw.Retry: Remembered, draw.Later: LaterTurn,

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
 
@@ -12,7 +12,7 @@ import (
 type schedule struct{ pool pool.Pool }
 
 func (s schedule) Has(seat uint32, at time.Time) bool {
-	return s.pool.At(at).Roster.Has(attest.Seat(seat))
+	return s.pool.At(at).Roster.Has(attested.Seat(seat))
 }
 
 func (s schedule) Differs(a, b time.Time) bool { return s.pool.At(a).Roster != s.pool.At(b).Roster }
@@ -25,8 +25,8 @@ func (d *Device) scheduleOf(s *Snapshot, seat uint32) (schedule, bool) {
 	} else if pools = s.memory.Rosters(d.shipped); pools == nil {
 		return schedule{}, false
 	}
-	p := pools[pools.Of(attest.Seat(seat))]
-	return schedule{p}, p.Shifts != nil && p.Roster.Has(attest.Seat(seat))
+	p := pools[pools.Of(attested.Seat(seat))]
+	return schedule{p}, p.Shifts != nil && p.Roster.Has(attested.Seat(seat))
 }
 
 // offShift reports whether a draw is held at a seat that the app team's schedule has out of service at a time.
@@ -51,7 +51,7 @@ func (d *Device) shiftChanged(s *Snapshot, tie *draw.Tie, at time.Time) bool {
 // While the seats of a growing shift have not started, the lot is still the shift before, and the tie waits for them.
 func (c *Call) followShift(now Time, draws *draw.State, l lot) bool {
 	tie, witnessed := draws.SendersTie(c.question.Content.In(l.Pool())), l.drawable.Time()
-	if tie == nil || l.from != l.drawable.Of(attest.Seat(tie.Seat)) {
+	if tie == nil || l.from != l.drawable.Of(attested.Seat(tie.Seat)) {
 		return false
 	}
 	shifts, has := c.device.scheduleOf(l.Snapshot, tie.Seat)

@@ -3,7 +3,7 @@ package call
 import (
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -14,7 +14,7 @@ type Verifier interface {
 	// Verify checks a view that came with its proof. It is usually unproven again, if that is not nil.
 	Verify(last view.Memory, unproven *view.Pending, data []byte, now time.Time) (*view.Verified, error)
 	VerifyCosigned(last view.Memory, data []byte, now time.Time) (*view.Pending, error)
-	Admit(v *view.Verified, seat attest.Seat, bundle []byte, now time.Time) (*view.Recipient, error)
+	Admit(v *view.Verified, seat attested.Seat, bundle []byte, now time.Time) (*view.Recipient, error)
 	// Marshal returns v's Memory as it is stored. Nobody changes the result.
 	Marshal(v *view.Verified) []byte
 }
@@ -36,7 +36,7 @@ func (f Full) VerifyCosigned(last view.Memory, data []byte, now time.Time) (*vie
 }
 
 // Admit implements Verifier.
-func (Full) Admit(v *view.Verified, seat attest.Seat, bundle []byte, now time.Time) (*view.Recipient, error) {
+func (Full) Admit(v *view.Verified, seat attested.Seat, bundle []byte, now time.Time) (*view.Recipient, error) {
 	return v.Admit(seat, bundle, now)
 }
 

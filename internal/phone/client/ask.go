@@ -14,10 +14,10 @@ import (
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
-	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
 )
 
 const (
@@ -91,7 +91,7 @@ func (q Question) clean() (call.Question, error) {
 		return call.Question{}, ErrTooLarge
 	}
 	c := call.Question{Model: q.Model}
-	head := &bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: q.Path}
+	head := &framed.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: q.Path}
 	body := q.Body
 	switch {
 	case q.Chat:
@@ -113,14 +113,14 @@ func (q Question) clean() (call.Question, error) {
 		if err != nil {
 			return c, call.Wrap(call.Rejected, err)
 		}
-		head.Path = exchange.AskPath
+		head.Path = asks.AskPath
 		body = scrubbed
 	}
 	if len(body) > MaxQuestion {
 		return c, ErrTooLarge
 	}
-	if head.Path != exchange.AskPath {
-		head.Header = bhttp.Fields{{Name: "content-type", Value: chat.JSONType}}
+	if head.Path != asks.AskPath {
+		head.Header = framed.Fields{{Name: "content-type", Value: chat.JSONType}}
 	}
 	c.Request = seal.Request{Head: head, Body: body}
 	if !c.Chat {

@@ -18,7 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/joint"
+	"larchmere.example/blindlot/internal/wire/joint/viewask"
 	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/refusal"
@@ -203,7 +203,7 @@ func (x *fetch) askGateway(ctx context.Context) call.Result {
 		header.Set(outer.IncrementalField, outer.Incremental)
 	}
 	if x.WithView {
-		header.Set(joint.Field, x.Ask.String())
+		header.Set(viewask.Field, x.Ask.String())
 	}
 	body, opener, err := x.encapsulate()
 	if err != nil {
@@ -215,7 +215,7 @@ func (x *fetch) askGateway(ctx context.Context) call.Result {
 	}
 	defer resp.Body.Close()
 
-	offered, err := joint.TakeView(resp, x.Mode.ResponseType())
+	offered, err := viewask.TakeView(resp, x.Mode.ResponseType())
 	if err != nil {
 		return call.Broken(err, false, x.client.now())
 	}

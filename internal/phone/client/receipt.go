@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/call"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -45,7 +45,7 @@ func (r *Receipt) Verify(cfg *Config) error {
 	if r.Version != receiptVersion {
 		return call.Errorf(call.UpdateApp, "the receipt has version %d, and this program reads version %d", r.Version, receiptVersion)
 	}
-	proof, err := view.CheckReceipt(cfg.root, r.View, attest.Seat(r.Seat), r.Bundle, r.SealedAt)
+	proof, err := view.CheckReceipt(cfg.root, r.View, attested.Seat(r.Seat), r.Bundle, r.SealedAt)
 	switch {
 	case err != nil:
 		return call.Wrap(call.RefusalCode(err), err)

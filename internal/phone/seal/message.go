@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"io"
 
-	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -17,7 +17,7 @@ import (
 // other requests, and never changes.
 type request struct{ head, large []byte }
 
-func newRequest(head *bhttp.Request, small, large []byte) request {
+func newRequest(head *framed.Request, small, large []byte) request {
 	return request{append(head.AppendHead(nil, len(small)+len(large)), small...), large}
 }
 
@@ -139,18 +139,18 @@ func (o *Opener) unpad(plaintext []byte) (int, error) {
 // content once the node has stored it, for a minute if it has room. A Part never changes.
 type Part struct {
 	request
-	seat    attest.Seat
+	seat    attested.Seat
 	key     layout.PartKey
 	content []byte
 }
 
 // NewPart seals content, of at most layout.MaxPart bytes. It keeps content, so that
 // Question.Seal can find it in the body, and the caller must not change it.
-func NewPart(seat attest.Seat, content []byte) (*Part, error) {
+func NewPart(seat attested.Seat, content []byte) (*Part, error) {
 	key, chunks, err := layout.SealPart(content)
 	if err != nil {
 		return nil, err
 	}
 	header := layout.PartHeader{Seat: seat, ID: key.ID, Size: len(chunks)}
-	return &Part{newRequest(exchange.PartRequest(), header.Append(nil), chunks), seat, key, content}, nil
+	return &Part{newRequest(asks.PartRequest(), header.Append(nil), chunks), seat, key, content}, nil
 }

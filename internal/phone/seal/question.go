@@ -31,11 +31,11 @@ import (
 	"slices"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
-	"larchmere.example/blindlot/internal/wire/exchange"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -44,7 +44,7 @@ var errOtherSeat = errors.New("seal: the recipient is not the question's seat")
 
 // A Question is one question at one seat. It is for one goroutine.
 type Question struct {
-	seat   attest.Seat
+	seat   attested.Seat
 	secret layout.Secret
 	handle layout.Handle
 	sealed *sealed // nil before Seal, and once a chunk has been taken
@@ -66,17 +66,17 @@ type sealed struct {
 }
 
 // NewQuestion draws the secret of a question to a seat.
-func NewQuestion(seat attest.Seat) *Question { return NewQuestionWith(seat, encapsulate) }
+func NewQuestion(seat attested.Seat) *Question { return NewQuestionWith(seat, encapsulate) }
 
 // NewQuestionWith is for a load generator, whose questions need no secrecy. A question is only as secret as e makes it.
-func NewQuestionWith(seat attest.Seat, e Encapsulator) *Question {
+func NewQuestionWith(seat attested.Seat, e Encapsulator) *Question {
 	secret := layout.NewSecret()
 	return &Question{seat: seat, secret: secret, handle: secret.Handle(), encapsulate: e}
 }
 
 // A Request is what the node's engine is asked.
 type Request struct {
-	Head *bhttp.Request
+	Head *framed.Request
 	Body []byte
 	// Part, if set, has been sent ahead or is on its way. The envelope then leaves its
 	// bytes out. It is ignored if it is for another seat, or if Body does not hold it.
@@ -179,9 +179,9 @@ func (q *Question) message(kind layout.Kind, patient bool, s *sealed) *Message {
 	}
 	r.Proof = q.secret.Proof(r)
 	if s == nil {
-		m.request = newRequest(exchange.MessageRequest(nil), r.Append(nil), nil)
+		m.request = newRequest(asks.MessageRequest(nil), r.Append(nil), nil)
 	} else {
-		m.request = newRequest(exchange.MessageRequest(&s.token), r.Append(nil), s.envelope)
+		m.request = newRequest(asks.MessageRequest(&s.token), r.Append(nil), s.envelope)
 	}
 	return m
 }
@@ -213,13 +213,13 @@ type History struct {
 	// Parts hold the same bytes under fresh keys. The envelope names them, and they are sent only if the node has lost its copy.
 	Parts []*Part
 
-	seat    attest.Seat
+	seat    attested.Seat
 	kept    layout.Secret
 	content []byte
 }
 
 // NewHistory seals content, which the caller must not change. kept is the key of the node's copy.
-func NewHistory(seat attest.Seat, kept layout.Secret, content []byte) *History {
+func NewHistory(seat attested.Seat, kept layout.Secret, content []byte) *History {
 	h := &History{seat: seat, kept: kept, content: content}
 	for stretch := range slices.Chunk(content, layout.MaxPart) {
 		part, _ := NewPart(seat, stretch) // It fails only over layout.MaxPart.

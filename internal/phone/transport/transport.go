@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/handshake"
-	"larchmere.example/blindlot/internal/wire/joint"
+	"larchmere.example/blindlot/internal/wire/joint/viewask"
 	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -133,7 +133,7 @@ func (t *Transport) targetOf(req *http.Request) (target, error) {
 		return target{}, fmt.Errorf("%s is not an https URL", req.URL.Redacted())
 	}
 	proxy, err := t.config.Proxy(req)
-	return target{host: req.URL.Hostname(), addr: addrOf(req.URL), proxy: proxy, relay: req.Header.Get(joint.Field) != ""}, err
+	return target{host: req.URL.Hostname(), addr: addrOf(req.URL), proxy: proxy, relay: req.Header.Get(viewask.Field) != ""}, err
 }
 
 func addrOf(u *url.URL) string {

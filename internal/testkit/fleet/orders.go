@@ -20,8 +20,8 @@ import (
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
-	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -160,7 +160,7 @@ func (f *Fleet) PublishRoot(inForce *trustroot.Root) (*trustroot.Root, error) {
 		if err != nil {
 			return nil, err
 		}
-		drafting.SignSuccessor(successor, next.Fleet, manifest.NewOfflineSigner(seed))
+		drafting.SignSuccessor(successor, next.Fleet, signers.NewOfflineSigner(seed))
 	}
 	entry, err := logentry.Marshal(successor)
 	ctx, op := f.Desk(OrderLimit), f.Operator

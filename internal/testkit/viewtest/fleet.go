@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -39,9 +40,9 @@ type Fleet struct {
 	Release *logentry.Release
 
 	Authority attester.AuthoritySigner
-	Approver  manifest.ApproverSigner
+	Approver  signers.ApproverSigner
 	// Offline holds three keys, of which two must sign a successor or an approval.
-	Offline []manifest.OfflineSigner
+	Offline []signers.OfflineSigner
 
 	seed     [32]byte
 	hardware evidence.Kind
@@ -60,7 +61,7 @@ func NewFleet(seats int, now time.Time) *Fleet {
 	f := &Fleet{
 		Log:       &Log{Origin: origin, Signers: []notesign.LogSigner{notesign.NewLogSigner(origin, Seed())}},
 		Authority: attester.NewAuthoritySigner(Seed()),
-		Approver:  manifest.NewApproverSigner(Seed()),
+		Approver:  signers.NewApproverSigner(Seed()),
 		seed:      Seed(),
 	}
 	f.Root = &trustroot.Root{
@@ -76,7 +77,7 @@ func NewFleet(seats int, now time.Time) *Fleet {
 		f.Log.Witnesses, f.Root.Witnesses = append(f.Log.Witnesses, w), append(f.Root.Witnesses, w.Key())
 	}
 	for range 3 {
-		s := manifest.NewOfflineSigner(Seed())
+		s := signers.NewOfflineSigner(Seed())
 		f.Offline, f.Root.RootKeys = append(f.Offline, s), append(f.Root.RootKeys, s.Key())
 	}
 

@@ -3,80 +3,109 @@
 // the software that was measured. In a fleet with confidential hardware the certificate
 // also names a chip, whose report covers the quote. It is pure. Whether to believe a bundle is
 // decided in package view.
+//
+// This package signs bundles. What reads them is in package attested, which a phone links alone.
 package attest
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"errors"
+	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/nodeid"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
+	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/verify/sign/signing"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-// MaxFleetName bounds a fleet's name, in bytes.
-const MaxFleetName = 64
-
-// A Seat is one physical machine's number, from 0. Numbers are never reused.
-type Seat = nodeid.Seat
-
-// A Measurement identifies a node binary together with its configuration.
-type Measurement [sha256.Size]byte
-
-// ParseMeasurement parses the form that String returns.
-func ParseMeasurement(s string) (Measurement, error) {
-	raw, err := hex.DecodeString(s)
-	if err != nil || len(raw) != sha256.Size {
-		return Measurement{}, errors.New("a measurement is 64 hex digits")
-	}
-	return Measurement(raw), nil
-}
-
-func (m Measurement) String() string { return hex.EncodeToString(m[:]) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (m Measurement) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (m *Measurement) UnmarshalText(text []byte) (err error) {
-	*m, err = ParseMeasurement(string(text))
-	return err
-}
-
-// A KeyID tells a node which of its keys a request is sealed to.
-type KeyID = nodeid.KeyID
-
-// KeyIDOf returns the ID of a node's HPKE public key.
-func KeyIDOf(hpkePublicKey []byte) KeyID { return nodeid.KeyIDOf(hpkePublicKey) }
-
+// The types of package attested.
+//
+//nolint:revive // each has its comment there
 type (
-	// Certifying is the purpose for which an authority signs a certificate.
-	Certifying struct{}
-	// Enrolling is that for which it signs the certificate's chip.
-	Enrolling struct{}
-	root      struct{}
+	Seat         = attested.Seat
+	Measurement  = attested.Measurement
+	KeyID        = attested.KeyID
+	Certifying   = attested.Certifying
+	Enrolling    = attested.Enrolling
+	AuthorityKey = attested.AuthorityKey
+	RootKey      = attested.RootKey
+	GPUDigest    = attested.GPUDigest
+	Quote        = attested.Quote
+	Bundle       = attested.Bundle
+	Evidence     = attested.Evidence
+	Certificate  = attested.Certificate
 )
 
-// Purpose implements sign.Kind.
-func (Certifying) Purpose() string { return "blindlot certificate v1\n" }
+// The constants of package attested.
+const (
+	MaxFleetName     = attested.MaxFleetName
+	MaxBundleSize    = attested.MaxBundleSize
+	MaxHPKEKeySize   = attested.MaxHPKEKeySize
+	MaxCheckpointAge = attested.MaxCheckpointAge
+)
 
-// Purpose implements sign.Kind.
-func (Enrolling) Purpose() string { return "blindlot certificate v2\n" }
-
-func (root) Purpose() string { return "blindlot quote v1\n" }
-
-type (
-	// An AuthorityKey verifies the hardware authority's certificates.
-	AuthorityKey = sign.Key[Certifying]
-	// A RootKey verifies one seat's quotes.
-	RootKey = sign.Key[root]
+// The functions of package attested.
+var (
+	ParseMeasurement = attested.ParseMeasurement
+	KeyIDOf          = attested.KeyIDOf
+	ParseBundle      = attested.ParseBundle
 )
 
 // A RootSigner is one seat's sealed private key.
-type RootSigner struct{ signer sign.Signer[root] }
+type RootSigner struct {
+	signer signing.Signer[attested.Quoting]
+}
 
 // NewRootSigner derives a seat's root key from a secret seed.
-func NewRootSigner(seed [32]byte) RootSigner { return RootSigner{sign.NewSigner[root](seed)} }
+func NewRootSigner(seed [32]byte) RootSigner {
+	return RootSigner{signing.NewSigner[attested.Quoting](seed)}
+}
 
 // Key returns the public half of s.
 func (s RootSigner) Key() RootKey { return s.signer.Key() }
+
+// Bundle signs q and joins it to the seat's certificate, for a fleet that demands no hardware.
+// It panics if the fleet's name or the HPKE key is over its bound.
+func (s RootSigner) Bundle(cert Certificate, q Quote) []byte {
+	cert.Chip, q.GPUs = evidence.Chip{}, GPUDigest{}
+	b, _ := s.BeginBundle(cert, q)
+	return b.BytesOrPanic()
+}
+
+// BeginBundle writes a bundle as far as the root key's signature, and also returns what that covers.
+func (s RootSigner) BeginBundle(cert Certificate, q Quote) (_ *cryptobyte.Builder, quote []byte) {
+	// besideQuote is all else in a bundle of version 1, but for the fleet's name.
+	const besideQuote = 2 + 4 + len(RootKey{}) + 2*len(sign.Signature{})
+	b := cryptobyte.NewBuilder(within(q, MaxBundleSize-besideQuote-len(cert.Fleet)-2))
+	var extensions []byte
+	if q.GPUs != (GPUDigest{}) {
+		extensions = append([]byte(attested.GPUsExtension), q.GPUs[:]...)
+	}
+	codec.AddBytes(b, extensions)
+	quote = b.BytesOrPanic()
+	signature := s.signer.Sign(cert.Fleet, quote)
+	b = new(cryptobyte.Builder)
+	b.AddValue(cert)
+	b.AddBytes(quote)
+	b.AddBytes(signature[:])
+	return b, quote
+}
+
+// within encodes q up to its extensions. To fit the size, it drops the log's spare signatures and then the last cosignatures.
+func within(q Quote, size int) []byte {
+	for {
+		var b cryptobyte.Builder
+		b.AddUint32(uint32(q.Seat))
+		b.AddBytes(q.Measurement[:])
+		codec.AddBytes(&b, q.HPKEKey)
+		b.AddValue(q.Checkpoint)
+		codec.AddTime(&b, q.Expiry)
+		if data := b.BytesOrPanic(); len(data) <= size {
+			return data
+		}
+		if c := &q.Checkpoint; len(c.Signatures) > 1 {
+			c.Signatures = c.Signatures[:1]
+		} else {
+			c.Cosignatures = c.Cosignatures[:len(c.Cosignatures)-1]
+		}
+	}
+}

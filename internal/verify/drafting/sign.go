@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/verify/sign/signing"
 )
 
 // SignSuccessor adds an endorsement, in place of any by the same key.
-func SignSuccessor(c *manifest.Successor, fleet string, s manifest.OfflineSigner) {
+func SignSuccessor(c *manifest.Successor, fleet string, s signers.OfflineSigner) {
 	e := manifest.Endorsement{Key: s.Key(), Signature: s.Sign(fleet, c.Root)}
 	i, found := slices.BinarySearchFunc(c.Endorsements, e, manifest.CompareEndorsements)
 	if found {
@@ -19,7 +21,7 @@ func SignSuccessor(c *manifest.Successor, fleet string, s manifest.OfflineSigner
 }
 
 // SignApproval adds a signature. Signing twice with one key adds nothing.
-func SignApproval(a *manifest.Approval, fleet string, s manifest.OfflineSigner) {
+func SignApproval(a *manifest.Approval, fleet string, s signers.OfflineSigner) {
 	a.Signatures = withSignature[manifest.Approving](a.Signatures, fleet, a.Body(), s)
 	if x := a.Annex; x != nil {
 		x.Signatures = withSignature[manifest.Annexing](x.Signatures, fleet, x.Body(a), s)
@@ -27,9 +29,9 @@ func SignApproval(a *manifest.Approval, fleet string, s manifest.OfflineSigner) 
 }
 
 // withSignature returns the sorted signatures with that of s among them.
-func withSignature[K sign.Kind](signatures []manifest.ApprovalSignature, fleet string, body []byte, s manifest.OfflineSigner) []manifest.ApprovalSignature {
+func withSignature[K sign.Kind](signatures []manifest.ApprovalSignature, fleet string, body []byte, s signers.OfflineSigner) []manifest.ApprovalSignature {
 	key := s.Key()
-	signature := sign.Repurpose[K](s).Sign(fleet, body)
+	signature := signing.Repurpose[K](s).Sign(fleet, body)
 	added := manifest.ApprovalSignature(append(key[:2], signature[:]...))
 	i, found := slices.BinarySearchFunc(signatures, added, manifest.CompareSignatures)
 	if found {

@@ -8,9 +8,10 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 )
 
-var annexSigner = manifest.NewOfflineSigner([32]byte{1})
+var annexSigner = signers.NewOfflineSigner([32]byte{1})
 
 func annexed() *manifest.Approval {
 	a := &manifest.Approval{Serial: 1, Expiry: time.Unix(1800000000, 0), Roster: manifest.FirstSeats(3)}

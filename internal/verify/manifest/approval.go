@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
@@ -36,7 +36,7 @@ type Approval struct {
 	// Roster holds the seats in service.
 	Roster Roster `json:"roster"`
 	// Releases are in order. A question follows its seat only to a later one.
-	Releases []attest.Measurement `json:"releases"`
+	Releases []attested.Measurement `json:"releases"`
 	// Signatures are sorted.
 	Signatures []ApprovalSignature `json:"signatures"`
 	// Annex is nil unless the app team has signed more than released phones can read.
@@ -100,16 +100,11 @@ func (a *Approval) decode(s cryptobyte.String) bool {
 		codec.ReadList(&s, &a.Releases, readMeasurement) && codec.ReadList(&s, &a.Signatures, readSignature) && s.Empty()
 }
 
-type approver struct{}
+// Releasing is the purpose of an ApproverKey.
+type Releasing struct{}
 
-func (approver) Purpose() string { return "blindlot release v1\n" }
+// Purpose implements sign.Kind.
+func (Releasing) Purpose() string { return "blindlot release v1\n" }
 
-type (
-	// An ApproverKey verifies the approval of releases.
-	ApproverKey = sign.Key[approver]
-	// An ApproverSigner approves releases.
-	ApproverSigner = sign.Signer[approver]
-)
-
-// NewApproverSigner derives an approver's key from a secret seed.
-func NewApproverSigner(seed [32]byte) ApproverSigner { return sign.NewSigner[approver](seed) }
+// An ApproverKey verifies the approval of releases.
+type ApproverKey = sign.Key[Releasing]

@@ -8,14 +8,14 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 // A Manifest is the whole public state of a fleet.
 type Manifest struct {
 	// Releases are logged and not revoked.
-	Releases []attest.Measurement
+	Releases []attested.Measurement
 	// Seats is indexed by seat number.
 	Seats []SeatEntry
 
@@ -162,9 +162,9 @@ func (m *Manifest) read(s *cryptobyte.String) bool {
 }
 
 // AddMeasurement writes an item of a list of releases.
-func AddMeasurement(b *cryptobyte.Builder, m attest.Measurement) { b.AddBytes(m[:]) }
+func AddMeasurement(b *cryptobyte.Builder, m attested.Measurement) { b.AddBytes(m[:]) }
 
-func readMeasurement(s *cryptobyte.String, m *attest.Measurement) bool { return s.CopyBytes(m[:]) }
+func readMeasurement(s *cryptobyte.String, m *attested.Measurement) bool { return s.CopyBytes(m[:]) }
 
 func readTokenKey(s *cryptobyte.String, k *TokenKey) bool {
 	return s.ReadUint32(&k.Epoch) && codec.ReadBytes(s, &k.Key) && codec.ReadTime(s, &k.NotBefore) && codec.ReadTime(s, &k.KeepUntil)

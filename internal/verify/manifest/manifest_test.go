@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 )
 
 func TestAnyMixOfSeatsSurvivesEncoding(t *testing.T) {
@@ -71,7 +72,7 @@ func TestApprovalCoversTheWholeRelease(t *testing.T) {
 		"config":   func(r *logentry.Release) { r.Config = []byte("{ }") },
 		"commit":   func(r *logentry.Release) { r.Commit += "0" },
 		"fleet":    func(r *logentry.Release) { r.Sign("staging", f.Approver) },
-		"approver": func(r *logentry.Release) { r.Sign(f.Root.Fleet, manifest.NewApproverSigner(viewtest.Seed())) },
+		"approver": func(r *logentry.Release) { r.Sign(f.Root.Fleet, signers.NewApproverSigner(viewtest.Seed())) },
 	} {
 		r := *f.Release
 		if change(&r); r.Verify(f.Root.Fleet, f.Root.Approvers) == nil {

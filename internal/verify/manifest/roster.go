@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
@@ -23,7 +23,7 @@ type Roster struct {
 }
 
 // NewRoster returns the set of the given seats, leaving out any from MaxSeats up.
-func NewRoster(seats ...attest.Seat) Roster {
+func NewRoster(seats ...attested.Seat) Roster {
 	var b bitmap
 	for _, seat := range seats {
 		if seat < MaxSeats {
@@ -52,7 +52,7 @@ func (b *bitmap) add(first, count uint64) {
 }
 
 // Has reports whether seat is in r.
-func (r Roster) Has(seat attest.Seat) bool {
+func (r Roster) Has(seat attested.Seat) bool {
 	return int(seat/8) < len(r.bitmap) && r.bitmap[seat/8]&(1<<(seat%8)) != 0
 }
 
@@ -69,11 +69,11 @@ func (r Roster) Len() int {
 func (r Roster) Floor() int { return (r.Len()*6 + 9) / 10 }
 
 // Seats returns r's seats in order.
-func (r Roster) Seats() []attest.Seat {
-	var seats []attest.Seat
+func (r Roster) Seats() []attested.Seat {
+	var seats []attested.Seat
 	for first, count := range r.runs() {
 		for i := range count {
-			seats = append(seats, attest.Seat(first+i))
+			seats = append(seats, attested.Seat(first+i))
 		}
 	}
 	return seats
@@ -101,7 +101,7 @@ func (r Roster) runs() iter.Seq2[uint64, uint64] {
 	return func(yield func(first, count uint64) bool) {
 		var count uint64
 		for seat := range uint64(len(r.bitmap))*8 + 1 {
-			if r.Has(attest.Seat(seat)) {
+			if r.Has(attested.Seat(seat)) {
 				count++
 				continue
 			}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
@@ -41,9 +41,9 @@ type SeatEntry struct {
 
 // Seat returns a seat's state and release. A seat that is out, or that the
 // manifest does not have, has no release.
-func (m *Manifest) Seat(seat attest.Seat) (State, attest.Measurement) {
+func (m *Manifest) Seat(seat attested.Seat) (State, attested.Measurement) {
 	if uint64(seat) >= uint64(len(m.Seats)) || m.Seats[seat].State == Out {
-		return Out, attest.Measurement{}
+		return Out, attested.Measurement{}
 	}
 	return m.Seats[seat].State, m.Releases[m.Seats[seat].Release]
 }

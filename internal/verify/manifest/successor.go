@@ -14,19 +14,14 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-type offline struct{}
+// Succeeding is the purpose of an OfflineKey.
+type Succeeding struct{}
 
-func (offline) Purpose() string { return "blindlot trust root v1\n" }
+// Purpose implements sign.Kind.
+func (Succeeding) Purpose() string { return "blindlot trust root v1\n" }
 
-type (
-	// An OfflineKey is one of the app team's keys, which sign successors of the trust root.
-	OfflineKey = sign.Key[offline]
-	// An OfflineSigner is the private half of an OfflineKey.
-	OfflineSigner = sign.Signer[offline]
-)
-
-// NewOfflineSigner derives an offline key from a secret seed.
-func NewOfflineSigner(seed [32]byte) OfflineSigner { return sign.NewSigner[offline](seed) }
+// An OfflineKey is one of the app team's keys, which sign successors of the trust root.
+type OfflineKey = sign.Key[Succeeding]
 
 // A Successor is the next version of the trust root. Package trustroot judges it.
 type Successor struct {

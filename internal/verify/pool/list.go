@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
@@ -33,7 +33,7 @@ func (l List) Index(name string) int {
 }
 
 // Of returns the place of the pool whose roster has a seat. A seat that is in no roster counts toward the first.
-func (l List) Of(seat attest.Seat) int {
+func (l List) Of(seat attested.Seat) int {
 	for i := range l {
 		if l[i].Roster.Has(seat) {
 			return i

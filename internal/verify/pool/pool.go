@@ -12,7 +12,7 @@ import (
 	"iter"
 	"slices"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -26,7 +26,7 @@ type Pool struct {
 	Region string          `json:"region,omitempty"`
 	Roster manifest.Roster `json:"roster"`
 	// Releases are in order. A question follows its seat only to a later one.
-	Releases []attest.Measurement `json:"releases"`
+	Releases []attested.Measurement `json:"releases"`
 	// LeastLive is the least floor, whatever the roster.
 	LeastLive int `json:"least_live"`
 	// Shifts is nil if the whole roster is always in service.
@@ -57,30 +57,30 @@ func (p Pool) Floor() int {
 }
 
 // Lists reports whether the pool's seats may run a release.
-func (p Pool) Lists(release attest.Measurement) bool { return slices.Contains(p.Releases, release) }
+func (p Pool) Lists(release attested.Measurement) bool { return slices.Contains(p.Releases, release) }
 
 // Seat returns a seat's state and release in m. A seat that is outside the pool's roster,
 // or on a release that the pool does not list, is out.
-func (p Pool) Seat(m *manifest.Manifest, seat attest.Seat) (manifest.State, attest.Measurement) {
+func (p Pool) Seat(m *manifest.Manifest, seat attested.Seat) (manifest.State, attested.Measurement) {
 	state, release := m.Seat(seat)
 	switch {
 	case state != manifest.Out && p.leaving.Has(seat) && !p.Roster.Has(seat) && p.Lists(release):
 		return manifest.Draining, release
 	case !p.Roster.Has(seat) || !p.Lists(release):
-		return manifest.Out, attest.Measurement{}
+		return manifest.Out, attested.Measurement{}
 	}
 	return state, release
 }
 
 // LiveSeats yields, in order, the seats that Seat has as live.
-func (p Pool) LiveSeats(m *manifest.Manifest) iter.Seq[attest.Seat] {
-	return func(yield func(attest.Seat) bool) {
+func (p Pool) LiveSeats(m *manifest.Manifest) iter.Seq[attested.Seat] {
+	return func(yield func(attested.Seat) bool) {
 		var listed [256]bool
 		for i, release := range m.Releases[:min(len(m.Releases), len(listed))] {
 			listed[i] = p.Lists(release)
 		}
 		for i, end := p.Roster.Span(); i < min(end, len(m.Seats)); i++ {
-			seat, e := attest.Seat(i), m.Seats[i]
+			seat, e := attested.Seat(i), m.Seats[i]
 			if e.State == manifest.Live && listed[e.Release] && p.Roster.Has(seat) && !yield(seat) {
 				return
 			}
@@ -99,7 +99,7 @@ func (p Pool) Live(m *manifest.Manifest) int {
 
 // Follows reports whether a question that was drawn for release from may stay with its seat, for free, now that
 // the seat runs release to. A release that the app team has dropped counts as earlier than all that it approves.
-func (p Pool) Follows(from, to attest.Measurement) bool {
+func (p Pool) Follows(from, to attested.Measurement) bool {
 	return from == to || slices.Index(p.Releases, to) > slices.Index(p.Releases, from)
 }
 

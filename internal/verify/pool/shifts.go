@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
@@ -29,7 +29,7 @@ type Shifts struct {
 	Drain time.Duration
 	Runs  []Run
 
-	ring []attest.Seat
+	ring []attested.Seat
 }
 
 // A Run is some hours with the same number of seats in service.
@@ -129,7 +129,7 @@ func (t *Table) readShifts(s cryptobyte.String) bool {
 }
 
 // interleave orders a roster so that every stretch has each zone's share. The seats that are in no zone count as one more.
-func interleave(roster manifest.Roster, zones []manifest.Roster) []attest.Seat {
+func interleave(roster manifest.Roster, zones []manifest.Roster) []attested.Seat {
 	ring := roster.Seats()
 	_, end := roster.Span()
 	position := make([]uint64, end)
@@ -141,6 +141,6 @@ func interleave(roster manifest.Roster, zones []manifest.Roster) []attest.Seat {
 		}
 		roster = rest
 	}
-	slices.SortFunc(ring, func(a, b attest.Seat) int { return cmp.Or(cmp.Compare(position[a], position[b]), cmp.Compare(a, b)) })
+	slices.SortFunc(ring, func(a, b attested.Seat) int { return cmp.Or(cmp.Compare(position[a], position[b]), cmp.Compare(a, b)) })
 	return ring
 }

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/codec"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -138,7 +138,7 @@ func (t Table) Marshal(a *manifest.Approval) []byte {
 		}
 	}
 	var b cryptobyte.Builder
-	codec.AddList(&b, releases[len(a.Releases):], func(b *cryptobyte.Builder, m attest.Measurement) { b.AddBytes(m[:]) })
+	codec.AddList(&b, releases[len(a.Releases):], func(b *cryptobyte.Builder, m attested.Measurement) { b.AddBytes(m[:]) })
 	regions := t.Pools.Regions()
 	codec.AddList(&b, regions, func(b *cryptobyte.Builder, name string) {
 		tag := cmp.Or(t.tags[name], TagOf(name, regions[0]))
@@ -153,7 +153,7 @@ func (t Table) Marshal(a *manifest.Approval) []byte {
 		b.AddUint24(uint32(p.LeastLive))
 		if i > 0 {
 			b.AddValue(p.Roster)
-			codec.AddList(&b, p.Releases, func(b *cryptobyte.Builder, m attest.Measurement) { b.AddUint8(uint8(slices.Index(releases, m))) })
+			codec.AddList(&b, p.Releases, func(b *cryptobyte.Builder, m attested.Measurement) { b.AddUint8(uint8(slices.Index(releases, m))) })
 		}
 	}
 	return b.BytesOrPanic()
@@ -164,11 +164,11 @@ var errMalformed = errors.New("the table of pools is malformed")
 // ParseTable decodes and validates what Marshal wrote for the approval a. Each table has one encoding.
 func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
 	t := Table{tags: map[string]Tag{}}
-	var others []attest.Measurement
+	var others []attested.Measurement
 	var regions []string
 	var count uint8
 	s := cryptobyte.String(data)
-	ok := codec.ReadList(&s, &others, func(s *cryptobyte.String, m *attest.Measurement) bool { return s.CopyBytes(m[:]) }) &&
+	ok := codec.ReadList(&s, &others, func(s *cryptobyte.String, m *attested.Measurement) bool { return s.CopyBytes(m[:]) }) &&
 		codec.ReadList(&s, &regions, func(s *cryptobyte.String, name *string) bool {
 			var tag Tag
 			ok := codec.ReadText(s, name) && s.CopyBytes(tag[:])
@@ -217,8 +217,8 @@ func (p *Pool) readTerms(s *cryptobyte.String, regions []string) bool {
 }
 
 // readSeats reads the fields that the first pool takes from the approval.
-func (p *Pool) readSeats(s *cryptobyte.String, releases []attest.Measurement) bool {
-	return p.Roster.Read(s) && codec.ReadList(s, &p.Releases, func(s *cryptobyte.String, m *attest.Measurement) bool {
+func (p *Pool) readSeats(s *cryptobyte.String, releases []attested.Measurement) bool {
+	return p.Roster.Read(s) && codec.ReadList(s, &p.Releases, func(s *cryptobyte.String, m *attested.Measurement) bool {
 		var place uint8
 		if !s.ReadUint8(&place) || int(place) >= len(releases) {
 			return false

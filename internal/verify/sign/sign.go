@@ -20,32 +20,13 @@ type Signature [ed25519.SignatureSize]byte
 // A Key is a public key of kind K. Its text form is hex.
 type Key[K Kind] [ed25519.PublicKeySize]byte
 
-// A Signer is a private key of kind K.
-type Signer[K Kind] struct{ private ed25519.PrivateKey }
-
-// NewSigner derives a private key from a secret seed.
-func NewSigner[K Kind](seed [32]byte) Signer[K] {
-	return Signer[K]{ed25519.NewKeyFromSeed(seed[:])}
-}
-
-// Key returns the public half of s.
-func (s Signer[K]) Key() Key[K] { return Key[K](s.private.Public().(ed25519.PublicKey)) }
-
-// Sign signs body for one fleet, whose name must hold no newline.
-func (s Signer[K]) Sign(fleet string, body []byte) Signature {
-	return Signature(ed25519.Sign(s.private, message[K](fleet, body)))
-}
-
 // Verify reports whether sig is k's signature over body for that fleet.
 func (k Key[K]) Verify(fleet string, body []byte, sig Signature) bool {
-	return ed25519.Verify(k[:], message[K](fleet, body), sig[:])
+	return ed25519.Verify(k[:], Message[K](fleet, body), sig[:])
 }
 
-// Repurpose returns s's key as a key of another kind. What it signs as the one
-// never verifies as the other.
-func Repurpose[To, From Kind](s Signer[From]) Signer[To] { return Signer[To](s) }
-
-func message[K Kind](fleet string, body []byte) []byte {
+// Message returns what a key of kind K signs for a body.
+func Message[K Kind](fleet string, body []byte) []byte {
 	var kind K
 	purpose := kind.Purpose()
 	m := make([]byte, 0, len(purpose)+len(fleet)+1+len(body))

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config/strict"
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -38,7 +38,7 @@ type Root struct {
 	WitnessQuorum int                     `json:"witness_quorum"`
 
 	// HardwareAuthorities certify seats. Any one suffices.
-	HardwareAuthorities []attest.AuthorityKey `json:"hardware_authorities"`
+	HardwareAuthorities []attested.AuthorityKey `json:"hardware_authorities"`
 	// Hardware demands that each bundle holds the report of the chip that the seat's certificate names. No successor may
 	// drop it. Apps that cannot check a report do not know this key, and so ask to be updated.
 	// It is off by default because it needs confidential machines: set it once every seat is one (journal/hardware.md).
@@ -105,14 +105,14 @@ func (r *Root) Validate() error {
 		ok        bool
 		key, want string
 	}{
-		{checkpoint.ValidName(r.Fleet) && len(r.Fleet) <= attest.MaxFleetName, "fleet", "a name of up to 64 bytes with no space or plus sign"},
+		{checkpoint.ValidName(r.Fleet) && len(r.Fleet) <= attested.MaxFleetName, "fleet", "a name of up to 64 bytes with no space or plus sign"},
 		{r.Version >= 1, "version", "1 or more"},
 		{checkpoint.ValidName(r.Log.Origin), "log.origin", "a name with no space or plus sign"},
 		{distinct(r.Log.Keys, checkpoint.LogKey.KeyHash), "log.keys", "one or more different keys"},
 		{distinct(r.Witnesses, checkpoint.WitnessKey.Public) && distinct(r.Witnesses, checkpoint.WitnessKey.KeyHash), "witnesses", "different keys"},
 		// Any two quorums must share a witness besides one that is hostile.
 		{2*q > n+1 && q <= min(n, MaxQuorum), "witness_quorum", fmt.Sprintf("from %d to %d, with %d witnesses", (n+3)/2, min(n, MaxQuorum), n)},
-		{distinct(r.HardwareAuthorities, attest.AuthorityKey.String), "hardware_authorities", "one or more different keys"},
+		{distinct(r.HardwareAuthorities, attested.AuthorityKey.String), "hardware_authorities", "one or more different keys"},
 		{distinct(r.Approvers, manifest.ApproverKey.String), "approvers", "one or more different keys"},
 		{r.MinLiveSeats >= 1, "min_live_seats", "1 or more"},
 		{httpsURLs(r.Relays), "relays", "one or more https URLs"},

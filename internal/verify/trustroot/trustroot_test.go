@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -70,7 +71,7 @@ func TestAProposalGathersSignaturesOnDisk(t *testing.T) {
 	}
 	path, p := filepath.Join(t.TempDir(), "proposal.json"), drafting.Proposal{Successor: s}
 	// Neither the same key again nor a stranger's brings it nearer the threshold.
-	for _, key := range []manifest.OfflineSigner{f.Offline[2], f.Offline[2], manifest.NewOfflineSigner(viewtest.Seed()), f.Offline[0]} {
+	for _, key := range []signers.OfflineSigner{f.Offline[2], f.Offline[2], signers.NewOfflineSigner(viewtest.Seed()), f.Offline[0]} {
 		if _, err := f.Root.Next(p.Successor); err == nil {
 			t.Fatal("accepted under the threshold")
 		}
@@ -97,7 +98,7 @@ func TestAProposalGathersSignaturesOnDisk(t *testing.T) {
 }
 
 func FuzzNext(f *testing.F) {
-	fleet, signer := viewtest.NewFleet(5, time.Now()), manifest.NewOfflineSigner([32]byte{1})
+	fleet, signer := viewtest.NewFleet(5, time.Now()), signers.NewOfflineSigner([32]byte{1})
 	root := *fleet.Root
 	root.RootKeys, root.RootThreshold = []manifest.OfflineKey{signer.Key()}, 1
 	next := root

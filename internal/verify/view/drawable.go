@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -43,7 +43,7 @@ func (d *Drawable) Pools() pool.List { return d.pools }
 func (d *Drawable) In(place int) *Drawable { return &d.each[place] }
 
 // Of is In for a seat's pool.
-func (d *Drawable) Of(seat attest.Seat) *Drawable { return d.In(d.pools.Of(seat)) }
+func (d *Drawable) Of(seat attested.Seat) *Drawable { return d.In(d.pools.Of(seat)) }
 
 // MeetsFloor reports whether enough of the pool's seats are live for a phone to use any.
 func (d *Drawable) MeetsFloor() bool { return d.live >= d.pool.Floor() }
@@ -71,7 +71,7 @@ type (
 func (d *Drawable) LiveSeats() int { return d.live }
 
 // LiveSeat returns live seat number n, counting from 0 to LiveSeats-1.
-func (d *Drawable) LiveSeat(n int) attest.Seat {
+func (d *Drawable) LiveSeat(n int) attested.Seat {
 	for seat := range d.pool.LiveSeats(d.manifest) {
 		if n == 0 {
 			return seat
@@ -83,17 +83,17 @@ func (d *Drawable) LiveSeat(n int) attest.Seat {
 
 // Seat returns a seat's state and release. A seat that is outside the roster,
 // or on a release that is not approved, is out.
-func (d *Drawable) Seat(seat attest.Seat) (manifest.State, attest.Measurement) {
+func (d *Drawable) Seat(seat attested.Seat) (manifest.State, attested.Measurement) {
 	return d.pool.Seat(d.manifest, seat)
 }
 
 // Follows is that of the pool.
-func (d *Drawable) Follows(from, to attest.Measurement) bool { return d.pool.Follows(from, to) }
+func (d *Drawable) Follows(from, to attested.Measurement) bool { return d.pool.Follows(from, to) }
 
 // Returning reports whether a seat is out for a rollout, and may come back with a release that
 // a question drawn for release from could follow.
-func (d *Drawable) Returning(seat attest.Seat, from attest.Measurement) bool {
-	later := func(to attest.Measurement) bool { return to != from && d.Follows(from, to) }
+func (d *Drawable) Returning(seat attested.Seat, from attested.Measurement) bool {
+	later := func(to attested.Measurement) bool { return to != from && d.Follows(from, to) }
 	state, _ := d.Seat(seat)
 	return state == manifest.Out && d.manifest.Restarting(seat) && slices.ContainsFunc(d.manifest.Releases, later)
 }

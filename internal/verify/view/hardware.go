@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/evidence"
 )
 
@@ -44,7 +44,7 @@ type guest struct {
 }
 
 // authenticateGuest verifies a bundle's report. If the trust root demands none, it reads none and returns nil.
-func (v *Verified) authenticateGuest(b *attest.Bundle, now time.Time) (*guest, error) {
+func (v *Verified) authenticateGuest(b *attested.Bundle, now time.Time) (*guest, error) {
 	if !v.root.Hardware {
 		return nil, nil //nolint:nilnil // see above
 	}

@@ -3,7 +3,7 @@ package view
 import (
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -11,7 +11,7 @@ import (
 
 // A Proof is what a receipt shows of the seat that was sealed to.
 type Proof struct {
-	Measurement attest.Measurement
+	Measurement attested.Measurement
 	Tree        checkpoint.Tree
 	// Chip is zero unless the trust root demands hardware.
 	Chip evidence.Chip
@@ -23,7 +23,7 @@ type Proof struct {
 //
 // Nothing signs a Memory's version, so that alone excuses no check. The approval is left out only for a Memory of
 // version 1 whose manifest has none, under trust roots that ask for none.
-func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attest.Seat, bundle []byte, sealedAt time.Time) (Proof, error) {
+func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attested.Seat, bundle []byte, sealedAt time.Time) (Proof, error) {
 	memory, err := ParseMemory(stored)
 	if err != nil {
 		return Proof{}, err
@@ -43,7 +43,7 @@ func CheckReceipt(shipped *trustroot.Root, stored []byte, seat attest.Seat, bund
 	return Proof{r.Measurement(), r.view.checkpoint.Tree, r.Chip()}, nil
 }
 
-func (m Memory) admit(shipped *trustroot.Root, seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
+func (m Memory) admit(shipped *trustroot.Root, seat attested.Seat, bundle []byte, now time.Time) (*Recipient, error) {
 	v, err := m.Resume(shipped, now)
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (m Memory) admit(shipped *trustroot.Root, seat attest.Seat, bundle []byte, 
 	return v.Admit(seat, bundle, now)
 }
 
-func (m Memory) admitVersion1(shipped *trustroot.Root, seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
+func (m Memory) admitVersion1(shipped *trustroot.Root, seat attested.Seat, bundle []byte, now time.Time) (*Recipient, error) {
 	p, err := cosigned(shipped, m, m.view(), true, now)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -15,8 +15,8 @@ import (
 type Recipient struct {
 	view   *Verified
 	bundle []byte
-	quote  attest.Quote
-	keyID  attest.KeyID
+	quote  attested.Quote
+	keyID  attested.KeyID
 	// anchor holds the times of the cosignatures in the quote.
 	anchor span
 	// guest is nil unless the trust root demands hardware.
@@ -26,7 +26,7 @@ type Recipient struct {
 // Admit verifies the bundle that was fetched for seat. If the quote shows that
 // the log has grown beyond v, it refuses with Behind: the seat is not at fault,
 // and the same bundle may do under a newer view.
-func (v *Verified) Admit(seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
+func (v *Verified) Admit(seat attested.Seat, bundle []byte, now time.Time) (*Recipient, error) {
 	r, err := v.authenticateBundle(seat, bundle, now)
 	if err != nil {
 		return nil, err
@@ -35,11 +35,11 @@ func (v *Verified) Admit(seat attest.Seat, bundle []byte, now time.Time) (*Recip
 }
 
 // authenticateBundle checks a bundle's signatures. Its result has yet to be checked against the manifest.
-func (v *Verified) authenticateBundle(seat attest.Seat, bundle []byte, now time.Time) (*Recipient, error) {
+func (v *Verified) authenticateBundle(seat attested.Seat, bundle []byte, now time.Time) (*Recipient, error) {
 	if err := v.Fresh(now); err != nil {
 		return nil, err
 	}
-	b, err := attest.ParseBundle(bundle)
+	b, err := attested.ParseBundle(bundle)
 	if err != nil {
 		return nil, unreadable(Malformed, err)
 	}
@@ -54,7 +54,7 @@ func (v *Verified) authenticateBundle(seat attest.Seat, bundle []byte, now time.
 		return nil, refuse(BadQuote, "the quote is not signed by the seat's root key")
 	}
 	// Nobody can know a quorum's cosignatures in advance, so they date the quote.
-	anchor, r := freshQuorum(v.root, quote.Checkpoint, attest.MaxCheckpointAge, now)
+	anchor, r := freshQuorum(v.root, quote.Checkpoint, attested.MaxCheckpointAge, now)
 	if r != nil && r.Reason == Stale {
 		return nil, refuse(QuoteExpired, "in the quote, %s", r.Detail)
 	} else if r != nil {
@@ -67,7 +67,7 @@ func (v *Verified) authenticateBundle(seat attest.Seat, bundle []byte, now time.
 	if err != nil {
 		return nil, err
 	}
-	return &Recipient{v, b.Bytes(), quote, attest.KeyIDOf(quote.HPKEKey), anchor, guest}, nil
+	return &Recipient{v, b.Bytes(), quote, attested.KeyIDOf(quote.HPKEKey), anchor, guest}, nil
 }
 
 // Renew carries r over to v, without verifying the same signatures again.
@@ -108,7 +108,7 @@ func (r *Recipient) Check(now time.Time) error {
 		return refuse(SeatOut, "the seat is out, or the approval does not cover it")
 	case release != r.quote.Measurement:
 		return refuse(WrongRelease, "the seat runs %s, and the manifest gives it %s", r.quote.Measurement, release)
-	case !now.Before(r.quote.Expiry) || r.anchor.check(attest.MaxCheckpointAge, now) != nil:
+	case !now.Before(r.quote.Expiry) || r.anchor.check(attested.MaxCheckpointAge, now) != nil:
 		return refuse(QuoteExpired, "the seat's quote has expired")
 	}
 	return nil
@@ -123,16 +123,16 @@ func (r *Recipient) Key(now time.Time) ([]byte, error) {
 }
 
 // Seat returns the seat that holds the key.
-func (r *Recipient) Seat() attest.Seat { return r.quote.Seat }
+func (r *Recipient) Seat() attested.Seat { return r.quote.Seat }
 
 // Pool returns the name of the seat's pool, which is empty if the approval names none.
 func (r *Recipient) Pool() string { return r.view.Of(r.quote.Seat).pool.Name }
 
 // Measurement returns the software that holds the key.
-func (r *Recipient) Measurement() attest.Measurement { return r.quote.Measurement }
+func (r *Recipient) Measurement() attested.Measurement { return r.quote.Measurement }
 
 // KeyID returns the key's ID.
-func (r *Recipient) KeyID() attest.KeyID { return r.keyID }
+func (r *Recipient) KeyID() attested.KeyID { return r.keyID }
 
 // Bundle returns the bundle that was admitted. Callers must not change it.
 func (r *Recipient) Bundle() []byte { return r.bundle }

@@ -4,47 +4,68 @@
 // For a message held whole, call Append on a Request or Response, and
 // ParseRequest or ParseResponse. For a stream, use AppendHead, AppendContent and a Decoder.
 // Informational responses and trailers are checked and dropped.
+//
+// What a phone needs of that is in package framed, which it links alone.
 package bhttp
 
 import (
-	"strings"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
+	"larchmere.example/blindlot/internal/wire/varint"
 )
 
-// MaxHead bounds all that comes before a message's content, and also its trailers.
-const MaxHead = 16 << 10
+// The types of package framed.
+//
+//nolint:revive // each has its comment there
+type (
+	Field    = framed.Field
+	Fields   = framed.Fields
+	Request  = framed.Request
+	Response = framed.Response
+	Decoder  = framed.Decoder
+)
 
-const maxFields = 128
-
-// The bits of a framing indicator.
+// The constants of package framed.
 const (
-	flagResponse      = 1
-	flagIndeterminate = 2
+	Indeterminate = framed.Indeterminate
 )
 
-// A Field is one header line. Names are lower case on the wire and when decoded.
-type Field struct{ Name, Value string }
+// The functions of package framed.
+var (
+	NewRequestDecoder  = framed.NewRequestDecoder
+	NewResponseDecoder = framed.NewResponseDecoder
+)
 
-// Fields is a header section, in order.
-type Fields []Field
-
-// Get returns the first value with the given name, in any case, or "".
-func (f Fields) Get(name string) string {
-	for _, field := range f {
-		if strings.EqualFold(field.Name, name) {
-			return field.Value
-		}
+// ParseRequest decodes a whole request.
+func ParseRequest(message []byte) (head Request, content []byte, err error) {
+	d := NewRequestDecoder()
+	if content, err = d.Append(nil, message, true); err != nil {
+		return Request{}, nil, err
 	}
-	return ""
+	return d.Request, content, nil
 }
 
-// A Request is the head of a request.
-type Request struct {
-	Method, Scheme, Authority, Path string
-	Header                          Fields
+// ParseResponse decodes a whole response.
+func ParseResponse(message []byte) (head Response, content []byte, err error) {
+	d := NewResponseDecoder()
+	if content, err = d.Append(nil, message, true); err != nil {
+		return Response{}, nil, err
+	}
+	return d.Response, content, nil
 }
 
-// A Response is the head of a final response.
-type Response struct {
-	Status int
-	Header Fields
+// AppendContent appends a piece of an indeterminate-length message's content,
+// and with end what closes the message.
+func AppendContent(dst, content []byte, end bool) []byte {
+	if len(content) > 0 {
+		dst = append(varint.Append(dst, len(content)), content...)
+	}
+	if end {
+		dst = append(dst, 0, 0)
+	}
+	return dst
+}
+
+// Pad extends a whole message with zeros to size bytes, if it is shorter.
+func Pad(message []byte, size int) []byte {
+	return append(message, make([]byte, max(size-len(message), 0))...)
 }

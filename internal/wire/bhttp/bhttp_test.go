@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/streamtest"
 	"larchmere.example/blindlot/internal/testkit/vectors"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/stream"
 )
@@ -16,14 +17,14 @@ import (
 func TestVectors(t *testing.T) {
 	var cases []struct{ BHTTP vectors.Hex }
 	vectors.Load(t, "rfc9292-bhttp.json", &cases)
-	request := Request{"GET", "https", "", "/hello.txt", Fields{
-		{"user-agent", "curl/7.16.3 libcurl/7.16.3 OpenSSL/0.9.7l zlib/1.2.3"},
-		{"host", "www.example.com"}, {"accept-language", "en, mi"},
+	request := Request{Method: "GET", Scheme: "https", Authority: "", Path: "/hello.txt", Header: Fields{
+		{Name: "user-agent", Value: "curl/7.16.3 libcurl/7.16.3 OpenSSL/0.9.7l zlib/1.2.3"},
+		{Name: "host", Value: "www.example.com"}, {Name: "accept-language", Value: "en, mi"},
 	}}
 	if got := request.Append(nil, nil); !bytes.Equal(got, cases[0].BHTTP) {
 		t.Errorf("known length: %x", got)
 	}
-	if got := streamtest.Must(t, request.Encoder(Indeterminate), nil, 0); !bytes.Equal(Pad(got, len(got)+10), cases[1].BHTTP) {
+	if got := streamtest.Must(t, newEncoder(&request, Indeterminate), nil, 0); !bytes.Equal(Pad(got, len(got)+10), cases[1].BHTTP) {
 		t.Errorf("indeterminate length: %x", got)
 	}
 	for step := range 9 {
@@ -47,12 +48,12 @@ func TestVectors(t *testing.T) {
 
 // A message may stop only where all that it leaves out is empty sections.
 func TestTruncation(t *testing.T) {
-	head := Response{200, Fields{{"a", "b"}}}
+	head := Response{Status: 200, Header: Fields{{Name: "a", Value: "b"}}}
 	for length, allowed := range map[int]map[int]string{
 		3:             {3: "", 8: "", 12: "xyz", 13: "xyz"},
 		Indeterminate: {3: "", 8: "", 13: "xyz", 14: "xyz"},
 	} {
-		message := streamtest.Must(t, head.Encoder(length), []byte("xyz"), 0)
+		message := streamtest.Must(t, newEncoder(&head, length), []byte("xyz"), 0)
 		for n := range len(message) + 1 {
 			content, err := streamtest.Agree(t, func() stream.Codec { return NewResponseDecoder() }, message[:n], 1)
 			if want, ok := allowed[n]; ok != (err == nil) || (ok && string(content) != want) {
@@ -63,8 +64,10 @@ func TestTruncation(t *testing.T) {
 }
 
 func TestRefusals(t *testing.T) {
-	with := func(path string, f ...Field) []byte { return (&Request{"GET", "https", "a", path, f}).Append(nil, nil) }
-	many := make(Fields, maxFields+1)
+	with := func(path string, f ...Field) []byte {
+		return (&Request{Method: "GET", Scheme: "https", Authority: "a", Path: path, Header: f}).Append(nil, nil)
+	}
+	many := make(Fields, 128+1)
 	for i := range many {
 		many[i].Name = "a"
 	}
@@ -75,14 +78,14 @@ func TestRefusals(t *testing.T) {
 		"a response":           {(&Response{Status: 200}).Append(nil, nil), problem.Malformed},
 		"not binary HTTP":      {[]byte("GET / HTTP/1.1\r\n\r\n"), problem.Malformed},
 		"line break in a path": {with("/\r\nx"), problem.Malformed},
-		"line break in value":  {with("/", Field{"a", "b\r\nc: d"}), problem.Malformed},
-		"space before a value": {with("/", Field{"a", " b"}), problem.Malformed},
-		"tab after a value":    {with("/", Field{"a", "b\t"}), problem.Malformed},
-		"pseudo-header":        {with("/", Field{":path", "/x"}), problem.Malformed},
-		"empty name":           {with("/", Field{"", "x"}), problem.Malformed},
+		"line break in value":  {with("/", Field{Name: "a", Value: "b\r\nc: d"}), problem.Malformed},
+		"space before a value": {with("/", Field{Name: "a", Value: " b"}), problem.Malformed},
+		"tab after a value":    {with("/", Field{Name: "a", Value: "b\t"}), problem.Malformed},
+		"pseudo-header":        {with("/", Field{Name: ":path", Value: "/x"}), problem.Malformed},
+		"empty name":           {with("/", Field{Name: "", Value: "x"}), problem.Malformed},
 		"non-zero padding":     {append(with("/"), 0, 1), problem.Malformed},
-		"long value":           {with("/", Field{"a", strings.Repeat("x", MaxHead)}), problem.TooLarge},
-		"long head":            {with(strings.Repeat("/", 9000), Field{"a", strings.Repeat("x", 9000)}), problem.TooLarge},
+		"long value":           {with("/", Field{Name: "a", Value: strings.Repeat("x", framed.MaxHead)}), problem.TooLarge},
+		"long head":            {with(strings.Repeat("/", 9000), Field{Name: "a", Value: strings.Repeat("x", 9000)}), problem.TooLarge},
 		"many fields":          {with("/", many...), problem.TooLarge},
 	} {
 		if _, err := streamtest.Agree(t, func() stream.Codec { return NewRequestDecoder() }, c.message, 7); !errors.Is(err, c.want) {
@@ -93,23 +96,27 @@ func TestRefusals(t *testing.T) {
 
 func TestEncoderHoldsToItsLength(t *testing.T) {
 	for _, content := range []string{"ab", "abcd"} {
-		if _, err := streamtest.Feed((&Response{Status: 200}).Encoder(3), []byte(content), 1); err == nil {
+		if _, err := streamtest.Feed(newEncoder(&Response{Status: 200}, 3), []byte(content), 1); err == nil {
 			t.Errorf("%q passed as 3 bytes", content)
 		}
 	}
 }
 
 func FuzzDecoder(f *testing.F) {
-	request := Request{"POST", "https", "a", "/b", Fields{{"c", "d"}}}
-	response := Response{404, Fields{{"c", "d"}}}
+	request := Request{Method: "POST", Scheme: "https", Authority: "a", Path: "/b", Header: Fields{{Name: "c", Value: "d"}}}
+	response := Response{Status: 404, Header: Fields{{Name: "c", Value: "d"}}}
 	for _, length := range []int{2, Indeterminate} {
-		f.Add(streamtest.Must(f, request.Encoder(length), []byte("hi"), 1), uint8(1))
-		f.Add(streamtest.Must(f, response.Encoder(length), []byte("hi"), 1), uint8(3))
+		f.Add(streamtest.Must(f, newEncoder(&request, length), []byte("hi"), 1), uint8(1))
+		f.Add(streamtest.Must(f, newEncoder(&response, length), []byte("hi"), 1), uint8(3))
 	}
 	f.Fuzz(func(t *testing.T, message []byte, step uint8) {
-		isResponse := len(message) > 0 && message[0]&flagResponse != 0
+		isResponse := len(message) > 0 && message[0]&1 != 0 // the framing indicator is odd
+		newDecoder := NewRequestDecoder
+		if isResponse {
+			newDecoder = NewResponseDecoder
+		}
 		var d *Decoder
-		content, err := streamtest.Agree(t, func() stream.Codec { d = &Decoder{isResponse: isResponse}; return d }, message, int(step))
+		content, err := streamtest.Agree(t, func() stream.Codec { d = newDecoder(); return d }, message, int(step))
 		if err != nil {
 			return
 		}
@@ -117,9 +124,9 @@ func FuzzDecoder(f *testing.F) {
 		if isResponse {
 			again = d.Response.Append(nil, content)
 		}
-		second := &Decoder{isResponse: isResponse}
+		second := newDecoder()
 		got, err := streamtest.Feed(second, again, 0)
-		if errors.Is(err, problem.TooLarge) && len(message) > MaxHead-8 {
+		if errors.Is(err, problem.TooLarge) && len(message) > framed.MaxHead-8 {
 			return // the other form can be a few bytes longer
 		}
 		if err != nil || !bytes.Equal(got, content) || !reflect.DeepEqual(second.Request, d.Request) || !reflect.DeepEqual(second.Response, d.Response) {

@@ -10,14 +10,9 @@ type Encoder struct {
 	left  int
 }
 
-// Encoder returns an Encoder for content of the given length, or Indeterminate.
-func (r *Request) Encoder(length int) *Encoder {
-	return &Encoder{r.AppendHead(make([]byte, 0, 64), length), length != Indeterminate, length}
-}
-
-// Encoder returns an Encoder for content of the given length, or Indeterminate.
-func (r *Response) Encoder(length int) *Encoder {
-	return &Encoder{r.AppendHead(nil, length), length != Indeterminate, length}
+// newEncoder returns an Encoder of a request or response, for content of the given length, or Indeterminate.
+func newEncoder(head interface{ AppendHead([]byte, int) []byte }, length int) *Encoder {
+	return &Encoder{head.AppendHead(nil, length), length != Indeterminate, length}
 }
 
 var errLength = errors.New("bhttp: the content does not have the length that was declared")

@@ -1,98 +1,53 @@
 // Package exchange names what a phone and a gateway say to each other inside
 // Oblivious HTTP, and builds those binary HTTP messages.
+//
+// The phone's half is in package asks, which it links alone.
 package exchange
 
 import (
-	"encoding/binary"
 	"net/http"
 
-	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/bhttp"
-	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// OHTTPPath is where relays and gateways take encapsulated requests.
-const OHTTPPath = outer.Path
-
-// The targets inside an encapsulated request.
+// The constants of package asks.
 const (
-	Authority  = "gateway.invalid"
-	BundlePath = "/v1/bundle"
-	// AskPath takes an envelope of version 1.
-	AskPath = "/v1/ask"
-	// MessagePath takes an envelope.Resume, which a version 2 envelope may follow.
-	MessagePath = "/v2/ask"
-	// PartPath takes a part of a question, ahead of its envelope.
-	PartPath = "/v2/part"
-	// LogSizePath asks how much of the log the gateway has seen.
-	LogSizePath = "/v2/log-size"
-	// RoomPath asks which pools have room for a new question. The reply has a byte for each: the seconds to stay away, or 0.
-	RoomPath = "/v2/room"
+	OHTTPPath         = asks.OHTTPPath
+	BundleType        = asks.BundleType
+	ReplySize         = asks.ReplySize
+	HardwareReplySize = asks.HardwareReplySize
+	Authority         = asks.Authority
+	BundlePath        = asks.BundlePath
+	AskPath           = asks.AskPath
+	MessagePath       = asks.MessagePath
+	PartPath          = asks.PartPath
+	LogSizePath       = asks.LogSizePath
+	RoomPath          = asks.RoomPath
+	TokenField        = asks.TokenField
+	Unspent           = asks.Unspent
 )
 
-// BundleType is the media type of a seat's bundle. With status 200 it answers a
-// bundle request. With 409 it says that a question's key was stale.
-const BundleType = "application/blindlot-bundle"
-
-// A refusal has TokenField set to Unspent when no spend of its token was tried.
-const (
-	TokenField = outer.TokenField
-	Unspent    = outer.Unspent
+// The functions of package asks.
+var (
+	BundleRequest  = asks.BundleRequest
+	LogSizeRequest = asks.LogSizeRequest
+	ParseLogSize   = asks.ParseLogSize
+	RoomRequest    = asks.RoomRequest
+	MessageRequest = asks.MessageRequest
+	PartRequest    = asks.PartRequest
+	IsBundle       = asks.IsBundle
+	IsUnspent      = asks.IsUnspent
 )
-
-// ReplySize is the size of every reply that is not an answer, so that a relay
-// cannot tell a bundle from a refusal, or one refusal from another.
-// It leaves room for the longest head, and no more, since every refetch pays for it.
-const ReplySize = nodeid.MaxBundleSize + longestHead
-
-// HardwareReplySize takes the place of ReplySize in a fleet whose trust root demands hardware. See Widen.
-const HardwareReplySize = nodeid.MaxHardwareBundleSize + longestHead
-
-const longestHead = 76
-
-const contentType = "content-type"
-
-func post(path string, header ...bhttp.Field) *bhttp.Request {
-	return &bhttp.Request{Method: "POST", Scheme: "https", Authority: Authority, Path: path, Header: header}
-}
-
-// BundleRequest returns the whole request for a seat's bundle.
-func BundleRequest(seat nodeid.Seat) []byte {
-	return post(BundlePath).Append(make([]byte, 0, 64), binary.BigEndian.AppendUint32(nil, uint32(seat)))
-}
-
-// LogSizeRequest returns the whole request for the size of the gateway's newest checkpoint.
-func LogSizeRequest() []byte { return post(LogSizePath).Append(nil, nil) }
-
-// ParseLogSize decodes the content of the reply to it.
-func ParseLogSize(content []byte) (uint64, error) {
-	if len(content) != 8 {
-		return 0, problem.New(problem.Malformed, "a log's size has 8 bytes")
-	}
-	return binary.BigEndian.Uint64(content), nil
-}
-
-// RoomRequest returns the whole request for room. It is the same for every pool.
-func RoomRequest() []byte { return post(RoomPath).Append(nil, nil) }
 
 // AskRequest returns the head of a question. Its content is an envelope.
 func AskRequest(t token.Token) *bhttp.Request {
-	return post(AskPath, bhttp.Field{Name: "authorization", Value: t.Authorization()})
+	head := MessageRequest(&t)
+	head.Path = AskPath
+	return head
 }
-
-// MessageRequest returns the head of a version 2 message. It has a token if an
-// envelope follows its resume, and otherwise t is nil.
-func MessageRequest(t *token.Token) *bhttp.Request {
-	if t == nil {
-		return post(MessagePath)
-	}
-	return post(MessagePath, bhttp.Field{Name: "authorization", Value: t.Authorization()})
-}
-
-// PartRequest returns the head of a part's upload.
-func PartRequest() *bhttp.Request { return post(PartPath) }
 
 // AppendAnswerHead appends the head of an answer. The node's envelope follows,
 // through bhttp.AppendContent.
@@ -115,7 +70,7 @@ func Refusal(err error, unspent bool) []byte {
 
 // Reply returns a whole reply that is not an answer, with its padding.
 func Reply(status int, mediaType string, unspent bool, content []byte) []byte {
-	head := bhttp.Response{Status: status, Header: bhttp.Fields{{Name: contentType, Value: mediaType}}}
+	head := bhttp.Response{Status: status, Header: bhttp.Fields{{Name: "content-type", Value: mediaType}}}
 	if unspent {
 		head.Header = append(head.Header, bhttp.Field{Name: TokenField, Value: Unspent})
 	}
@@ -128,9 +83,3 @@ func Reply(status int, mediaType string, unspent bool, content []byte) []byte {
 	}
 	return bhttp.Pad(message, ReplySize)
 }
-
-// IsBundle reports whether a reply's content is a bundle.
-func IsBundle(head *bhttp.Response) bool { return head.Header.Get(contentType) == BundleType }
-
-// IsUnspent reports whether a reply says that no spend of the token was tried.
-func IsUnspent(head *bhttp.Response) bool { return head.Header.Get(TokenField) == Unspent }

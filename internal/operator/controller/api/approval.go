@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -313,7 +314,7 @@ func (o *Operator) SetSeats(ctx context.Context, order SeatOrder) (Effect, error
 	return effect, o.amendIfAble(ctx, dropWithdrawn)
 }
 
-type offlineKeys []manifest.OfflineSigner
+type offlineKeys []signers.OfflineSigner
 
 // offlineKeys reads those that lie beside the approver's key.
 func (o *Operator) offlineKeys() (offlineKeys, error) {
@@ -331,14 +332,14 @@ func (o *Operator) offlineKeys() (offlineKeys, error) {
 		if err != nil {
 			return nil, err
 		}
-		held = append(held, manifest.NewOfflineSigner(seed))
+		held = append(held, signers.NewOfflineSigner(seed))
 	}
 	return held, nil
 }
 
 // among returns threshold of the keys that are trusted, or nil if there are too few.
 func (k offlineKeys) among(trusted []manifest.OfflineKey, threshold int) offlineKeys {
-	usable := slices.DeleteFunc(slices.Clone(k), func(s manifest.OfflineSigner) bool { return !slices.Contains(trusted, s.Key()) })
+	usable := slices.DeleteFunc(slices.Clone(k), func(s signers.OfflineSigner) bool { return !slices.Contains(trusted, s.Key()) })
 	if len(usable) < threshold {
 		return nil
 	}

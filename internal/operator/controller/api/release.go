@@ -19,8 +19,8 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -54,7 +54,7 @@ func (o *Operator) LogRelease(ctx context.Context, binary, nodeConfig []byte, co
 	if err != nil {
 		return attest.Measurement{}, Logged{}, fmt.Errorf("the approver's key: %w", err)
 	}
-	release.Sign(o.Config.Fleet, manifest.NewApproverSigner(seed))
+	release.Sign(o.Config.Fleet, signers.NewApproverSigner(seed))
 	entry, err := logentry.Marshal(&release)
 	if err != nil {
 		return attest.Measurement{}, Logged{}, err

@@ -10,7 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/evidence"
-	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/verify/sign/signing"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
@@ -40,12 +40,12 @@ func HardwareBundle(s attest.RootSigner, cert attest.Certificate, q attest.Quote
 
 // An AuthoritySigner is the hardware authority's private key.
 type AuthoritySigner struct {
-	signer sign.Signer[attest.Certifying]
+	signer signing.Signer[attest.Certifying]
 }
 
 // NewAuthoritySigner derives the hardware authority's key from a secret seed.
 func NewAuthoritySigner(seed [32]byte) AuthoritySigner {
-	return AuthoritySigner{sign.NewSigner[attest.Certifying](seed)}
+	return AuthoritySigner{signing.NewSigner[attest.Certifying](seed)}
 }
 
 // Key returns the public half of s.
@@ -61,7 +61,7 @@ func (s AuthoritySigner) Certify(fleet string, seat attest.Seat, key attest.Root
 // Enrol adds a chip to a certificate that s has issued. An authority gives each seat one chip, for good.
 func (s AuthoritySigner) Enrol(c attest.Certificate, chip evidence.Chip) attest.Certificate {
 	c.Chip = chip
-	c.ChipSignature = sign.Repurpose[attest.Enrolling](s.signer).Sign(c.Fleet, c.ChipBody())
+	c.ChipSignature = signing.Repurpose[attest.Enrolling](s.signer).Sign(c.Fleet, c.ChipBody())
 	return c
 }
 

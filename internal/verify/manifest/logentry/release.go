@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/signers"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
@@ -35,7 +36,7 @@ type Release struct {
 func (r *Release) Measurement() attest.Measurement { return attester.Measure(r.Binary, r.Config) }
 
 // Sign approves r for a fleet.
-func (r *Release) Sign(fleet string, s manifest.ApproverSigner) {
+func (r *Release) Sign(fleet string, s signers.ApproverSigner) {
 	r.Approver, r.Signature = s.Key(), s.Sign(fleet, r.body())
 }
 

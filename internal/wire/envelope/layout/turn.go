@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"larchmere.example/blindlot/internal/wire/bhttp"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
 )
 
 // These fields are in the binary HTTP messages inside the envelope, where no gateway sees them.
@@ -49,9 +49,9 @@ type Turn struct {
 }
 
 // AppendFields appends the request's fields that say t.
-func (t Turn) AppendFields(dst bhttp.Fields) bhttp.Fields {
+func (t Turn) AppendFields(dst framed.Fields) framed.Fields {
 	add := func(name string, value []byte) {
-		dst = append(dst, bhttp.Field{Name: name, Value: fieldEncoding.EncodeToString(value)})
+		dst = append(dst, framed.Field{Name: name, Value: fieldEncoding.EncodeToString(value)})
 	}
 	if t.Chat != (Secret{}) {
 		add(ChatField, t.Chat[:])
@@ -69,8 +69,8 @@ func (t Turn) AppendFields(dst bhttp.Fields) bhttp.Fields {
 }
 
 // Linger returns the field which asks that the answer go on for so long without a reader.
-func Linger(d time.Duration) bhttp.Field {
-	return bhttp.Field{Name: LingerField, Value: fieldEncoding.EncodeToString([]byte{byte(d / time.Second)})}
+func Linger(d time.Duration) framed.Field {
+	return framed.Field{Name: LingerField, Value: fieldEncoding.EncodeToString([]byte{byte(d / time.Second)})}
 }
 
 // DecodeField returns nil for a value that is not base64url.
@@ -94,7 +94,7 @@ func (k Kept) String() string {
 }
 
 // ParseKept reads a response's fields, and reports whether the node has kept anything.
-func ParseKept(fields bhttp.Fields) (Kept, bool) {
+func ParseKept(fields framed.Fields) (Kept, bool) {
 	value := DecodeField(fields.Get(KeptField))
 	if len(value) != SecretSize+4 {
 		return Kept{}, false

@@ -1,4 +1,4 @@
-package attest
+package attested
 
 import (
 	"encoding/base64"

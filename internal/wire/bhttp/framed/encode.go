@@ -1,4 +1,4 @@
-package bhttp
+package framed
 
 import (
 	"strings"
@@ -58,21 +58,4 @@ func (r *Request) Append(dst, content []byte) []byte {
 // Append appends a whole known-length response.
 func (r *Response) Append(dst, content []byte) []byte {
 	return append(append(r.AppendHead(dst, len(content)), content...), 0)
-}
-
-// AppendContent appends a piece of an indeterminate-length message's content,
-// and with end what closes the message.
-func AppendContent(dst, content []byte, end bool) []byte {
-	if len(content) > 0 {
-		dst = append(varint.Append(dst, len(content)), content...)
-	}
-	if end {
-		dst = append(dst, 0, 0)
-	}
-	return dst
-}
-
-// Pad extends a whole message with zeros to size bytes, if it is shorter.
-func Pad(message []byte, size int) []byte {
-	return append(message, make([]byte, max(size-len(message), 0))...)
 }

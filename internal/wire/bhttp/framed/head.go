@@ -1,4 +1,4 @@
-package bhttp
+package framed
 
 import (
 	"errors"

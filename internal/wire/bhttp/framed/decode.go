@@ -1,4 +1,4 @@
-package bhttp
+package framed
 
 import (
 	"errors"
@@ -140,22 +140,4 @@ func (d *Decoder) parse(p *parser) {
 	default:
 		d.Request = p.request()
 	}
-}
-
-// ParseRequest decodes a whole request.
-func ParseRequest(message []byte) (head Request, content []byte, err error) {
-	d := NewRequestDecoder()
-	if content, err = d.Append(nil, message, true); err != nil {
-		return Request{}, nil, err
-	}
-	return d.Request, content, nil
-}
-
-// ParseResponse decodes a whole response.
-func ParseResponse(message []byte) (head Response, content []byte, err error) {
-	d := NewResponseDecoder()
-	if content, err = d.Append(nil, message, true); err != nil {
-		return Response{}, nil, err
-	}
-	return d.Response, content, nil
 }

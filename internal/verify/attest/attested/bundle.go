@@ -1,4 +1,4 @@
-package attest
+package attested
 
 import (
 	"bytes"
@@ -10,7 +10,6 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
-	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
@@ -25,8 +24,8 @@ const (
 	// quote's life whatever its expiry says.
 	MaxCheckpointAge = time.Hour
 
-	// gpusExtension is the type and the length of a quote's first extension. Readers skip any others.
-	gpusExtension = "\x01\x00\x20"
+	// GPUsExtension is the type and the length of a quote's first extension. Readers skip any others.
+	GPUsExtension = "\x01\x00\x20"
 )
 
 // A GPUDigest is the SHA-256 of the evidence of a platform's GPUs.
@@ -60,53 +59,6 @@ type Bundle struct {
 // Evidence is a chip's report and its certificate, as evidence.Verify takes them.
 type Evidence struct{ Report, Certificate []byte }
 
-// Bundle signs q and joins it to the seat's certificate, for a fleet that demands no hardware.
-// It panics if the fleet's name or the HPKE key is over its bound.
-func (s RootSigner) Bundle(cert Certificate, q Quote) []byte {
-	cert.Chip, q.GPUs = evidence.Chip{}, GPUDigest{}
-	b, _ := s.BeginBundle(cert, q)
-	return b.BytesOrPanic()
-}
-
-// BeginBundle writes a bundle as far as the root key's signature, and also returns what that covers.
-func (s RootSigner) BeginBundle(cert Certificate, q Quote) (_ *cryptobyte.Builder, quote []byte) {
-	// besideQuote is all else in a bundle of version 1, but for the fleet's name.
-	const besideQuote = 2 + 4 + len(RootKey{}) + 2*len(sign.Signature{})
-	b := cryptobyte.NewBuilder(q.within(MaxBundleSize - besideQuote - len(cert.Fleet) - 2))
-	var extensions []byte
-	if q.GPUs != (GPUDigest{}) {
-		extensions = append([]byte(gpusExtension), q.GPUs[:]...)
-	}
-	codec.AddBytes(b, extensions)
-	quote = b.BytesOrPanic()
-	signature := s.signer.Sign(cert.Fleet, quote)
-	b = new(cryptobyte.Builder)
-	b.AddValue(cert)
-	b.AddBytes(quote)
-	b.AddBytes(signature[:])
-	return b, quote
-}
-
-// within encodes q up to its extensions. To fit the size, it drops the log's spare signatures and then the last cosignatures.
-func (q Quote) within(size int) []byte {
-	for {
-		var b cryptobyte.Builder
-		b.AddUint32(uint32(q.Seat))
-		b.AddBytes(q.Measurement[:])
-		codec.AddBytes(&b, q.HPKEKey)
-		b.AddValue(q.Checkpoint)
-		codec.AddTime(&b, q.Expiry)
-		if data := b.BytesOrPanic(); len(data) <= size {
-			return data
-		}
-		if c := &q.Checkpoint; len(c.Signatures) > 1 {
-			c.Signatures = c.Signatures[:1]
-		} else {
-			c.Cosignatures = c.Cosignatures[:len(c.Cosignatures)-1]
-		}
-	}
-}
-
 // ParseBundle parses a bundle. The result shares no memory with data.
 func ParseBundle(data []byte) (*Bundle, error) {
 	version, maxSize := byte(firstVersion), MaxBundleSize
@@ -124,7 +76,7 @@ func ParseBundle(data []byte) (*Bundle, error) {
 	ok = ok && s.ReadUint32((*uint32)(&q.Seat)) && s.CopyBytes(q.Measurement[:]) &&
 		codec.ReadBytes(&s, &q.HPKEKey) && len(q.HPKEKey) <= MaxHPKEKeySize &&
 		q.Checkpoint.Read(&s) && codec.ReadTime(&s, &q.Expiry) && codec.ReadBytes(&s, &extensions)
-	if digest, has := bytes.CutPrefix(extensions, []byte(gpusExtension)); has {
+	if digest, has := bytes.CutPrefix(extensions, []byte(GPUsExtension)); has {
 		ok = ok && copy(q.GPUs[:], digest) == len(q.GPUs)
 	}
 	b.signed = quote[:len(quote)-len(s)]
