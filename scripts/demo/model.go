@@ -55,7 +55,7 @@ func (d demo) writeNodeConfig(ctx context.Context, server string) error {
 		}
 		files = append(files, launch.File{Path: path, SHA256: strings.TrimSpace(string(digest))})
 	}
-	const args = "--host {socket} --parallel 2 --ctx-size 8192 --threads 2 --cache-ram 0 --slot-prompt-similarity 0 --model"
+	const args = "--host {socket} --parallel 2 --ctx-size 4096 --threads 2 --cache-ram 0 --slot-prompt-similarity 0 --model"
 	model := launch.Model{Server: files[0], Files: files[1:], Args: append(strings.Fields(args), weights), MaxTokens: 120}
 	config, err := json.Marshal(map[string]any{"slots": 2, "model": model})
 	if err != nil {
