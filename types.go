@@ -24,7 +24,7 @@ type Answer = client.Answer
 type Stream = client.Stream
 
 // Details say where a question went, and what the client had verified when it sealed it:
-// Pool, Seat, LiveSeats, Measurement, Checkpoint, Draws, Attempts and Receipt.
+// Pool, Seat, LiveSeats, Measurement, Checkpoint, Draws, Attempts, LingerRefused and Receipt.
 type Details = client.Details
 
 // A Checkpoint names one state of the public log, by its Size and Root.

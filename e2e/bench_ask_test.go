@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"crypto/rand"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -84,9 +84,8 @@ func BenchmarkProxy(b *testing.B) {
 		b.Run(size.name, func(b *testing.B) {
 			var w waits
 			for b.Loop() {
-				const room = 200                                                                            // for the JSON around the image
-				scan := bytes.ReplaceAll(randomBytes(max(0, size.bytes-room)*3/4), []byte{0xff}, []byte{0}) // a JPEG's coded data holds no marker
-				image := "data:image/jpeg;base64,/9j/2gAC" + base64.StdEncoding.EncodeToString(scan)
+				const room = 400 // for the JSON around the image, and its tables
+				image := phototest.URL(phototest.JPEG(string(randomBytes(max(0, size.bytes-room) * 3 / 4))))
 				body := fmt.Appendf(nil, `{"model":"m","messages":[{"role":"user","content":[{"type":"image_url","image_url":{"url":"%s"}}]}]}`, image)
 				var reply []byte
 				w.time(func() {

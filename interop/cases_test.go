@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 )
 
 // A call is one chat completion that a client makes through its language's official SDK, with no retries.
@@ -75,7 +76,7 @@ var clientCases = []clientCase{
 	{name: "a killed Go side", sequence: aKillCutsOneAnswer},
 }
 
-var largePhoto = "data:image/jpeg;base64,/9j/2gAC" + strings.Repeat("AbC+", 100_000)
+var largePhoto = phototest.URL(phototest.JPEG(strings.Repeat("\x01\xb0\xbe", 100_000)))
 
 func set(key string, value any) func(*testing.T, map[string]any) {
 	return func(_ *testing.T, config map[string]any) { config[key] = value }

@@ -80,7 +80,7 @@ func goChat(t *testing.T, c chat, options ...option.RequestOption) (r chatResult
 }
 
 func TestSDKsThroughTheProxyAndACluster(t *testing.T) {
-	base, photo := runningCluster(t).proxy(t), "data:image/jpeg;base64,/9j/2gAC"+strings.Repeat("AbC+", 100_000)
+	base, photo := runningCluster(t).proxy(t), largePhoto
 	withEachSDK(t, func(t *testing.T, sdk func(chat) chatResult) {
 		for _, c := range []chat{{Text: "<ß & 😷>"}, {Text: "streamed", Stream: true}, {Text: "photo", Image: photo}} {
 			c.BaseURL = base

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 )
 
 // installWheel builds the wheel, and installs it in an empty folder outside the checkout.
@@ -203,7 +204,7 @@ func timeBesideGo(b *testing.B, timers map[string]*exec.Cmd) {
 			text, image := strings.Repeat("why ", min(size, 3000)/4), ""
 			content := []any{map[string]any{"type": "text", "text": text}}
 			if size > len(text) {
-				image = "data:image/jpeg;base64,/9j/2gAC" + strings.Repeat("AbC+", (size-len(text))/4)
+				image = phototest.URL(phototest.JPEG(strings.Repeat("\x01\xb0\xbe", (size-len(text))/4)))
 				content = append(content, map[string]any{"type": "image_url", "image_url": map[string]string{"url": image}})
 			}
 			body := must(json.Marshal(map[string]any{"model": "any", "messages": []any{map[string]any{"role": "user", "content": content}}}))

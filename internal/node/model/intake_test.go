@@ -1,9 +1,7 @@
 package model
 
 import (
-	"bytes"
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/known"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -23,10 +22,9 @@ func withPhoto(file []byte, fields string) string {
 	return `{"messages":[{"role":"user","content":[{"type":"image_url","image_url":"data:;base64,` + base64.StdEncoding.EncodeToString(file) + `"}]}],` + fields + `}`
 }
 
-// claiming returns a chat with a JPEG that claims so many pixels a side.
+// claiming returns a chat with a photo that claims so many pixels a side.
 func claiming(side uint16) string {
-	size := bytes.Repeat(binary.BigEndian.AppendUint16(nil, side), 2)
-	return withPhoto([]byte("\xff\xd8\xff\xc0\x00\x07\x08"+string(size)+"\xff\xda\x00\x02\x01"), `"n":1`)
+	return withPhoto([]byte(phototest.Claiming(side)), `"n":1`)
 }
 
 func TestACrashIsBlamedOnNobodyAndHoldsBackOnlyItsLikelyCauses(t *testing.T) {

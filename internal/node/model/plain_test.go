@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/node/model"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 )
 
 func TestTextIsTextAndAPhotoIsAPhoto(t *testing.T) {
@@ -13,8 +14,8 @@ func TestTextIsTextAndAPhotoIsAPhoto(t *testing.T) {
 			t.Errorf("%q became %+v, %v", text, r, err)
 		}
 	}
-	r, err := model.ChatOf([]byte("\xff\xd8\xff\xfe\x00\x05GPS\xff\xda\x00\x02\x01"))
-	if err != nil || string(r.Messages[0].Content.Append(nil)) != "data:image/jpeg;base64,/9j/2gACAQ==" {
+	r, err := model.ChatOf([]byte(phototest.JPEG("a", "\xff\xfe\x00\x05GPS")))
+	if err != nil || string(r.Messages[0].Content.Append(nil)) != phototest.URL(phototest.JPEG("a")) {
 		t.Errorf("a photo became %+v, %v", r, err)
 	}
 	for _, other := range []string{"", "%PDF-1.7\xff", "q\x00"} {

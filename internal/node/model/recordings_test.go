@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -72,14 +71,19 @@ func TestARecordingThatCouldEndLlamaIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnMP3InsideAWAVIsCalledTooShort(t *testing.T) {
+func TestAnMP3InsideAWAVIsMeasuredByItsFrames(t *testing.T) {
 	const mp3Codec, samplesEach = 0x55, 576
 	sound := anMP3(28) // 2 s
 	file := append(aWAV(uint32(len(sound)), 8000)[:44], sound...)
 	binary.LittleEndian.PutUint16(file[20:], mp3Codec)
 	binary.LittleEndian.PutUint32(file[32:], samplesEach) // as ffmpeg fills in a block's size, with no bits a sample
-	_, err := dialect{llama: new(llamaDialect)}.soundOf(&chat.Request{Messages: []chat.Message{{Content: &chat.Content{Parts: []chat.Part{{InputAudio: &chat.Audio{Format: "wav", Data: file}}}}}}})
-	known.Issue(t, err != nil && strings.Contains(err.Error(), "at least"), "got %v", err)
+	r, err := chat.Parse([]byte(withRecordings(file)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if seconds, err := (dialect{llama: new(llamaDialect)}).soundOf(r); err != nil || int(seconds) != 2 {
+		t.Errorf("it lasts %v s, %v", seconds, err)
+	}
 }
 
 func TestARecordingThatFilledTheMemoryGoesToNoSecondNode(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"image/jpeg"
 	"image/png"
 	"io"
-	"slices"
 
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -26,8 +25,6 @@ const (
 	maxScans = 24
 	// maxGrowth bounds the bytes that redrawing adds to one question. A picture that packs well along its rows need not along its columns.
 	maxGrowth = 48 << 20
-	// jpegEnd is the marker that some cameras leave out.
-	jpegEnd = "\xff\xd9"
 	// redrawnQuality loses less than the camera's own JPEG did.
 	redrawnQuality = 97
 )
@@ -68,20 +65,15 @@ func (e *Engine) redrawPhotos(ctx context.Context, q *node.Question, r *chat.Req
 // redraw turns a photo upright. If flat is set, it also gives it an opaque ground. The result may take limit bytes.
 func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int) error {
 	sideways := p.Orientation != photo.Upright
-	// llama.cpp makes up the rest of a JPEG that is cut short, and only decoding tells. An end marker is no proof, since programs add one.
-	// So a JPEG that has one is decoded too, but is taken on trust if the node cannot decode its kind.
-	isJPEG := p.Type == "image/jpeg"
-	mayBeCut, tooManyScans := flat && isJPEG, isJPEG && bytes.Count(p.Data, []byte("\xff\xda")) > maxScans
-	trusted := isJPEG && !sideways && bytes.HasSuffix(p.Data, []byte(jpegEnd))
 	switch {
 	case p.Animated && (flat || sideways):
 		return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
-	case !sideways && !mayBeCut && (!flat || !mayBeClear(p)), trusted && (p.Pixels > maxRedrawn || tooManyScans || restartsMisread(p.Data)):
+	case !sideways && (!flat || !mayBeClear(p)):
 		return nil
 	case p.Pixels > maxRedrawn:
-		return fmt.Errorf("a photo of over %d megapixels must be whole and stored upright, with no transparency", maxRedrawn>>20)
-	case tooManyScans:
-		return fmt.Errorf("a JPEG of over %d scans must be whole and stored upright", maxScans)
+		return fmt.Errorf("a photo of over %d megapixels must be stored upright, with no transparency", maxRedrawn>>20)
+	case p.Type == "image/jpeg" && bytes.Count(p.Data, []byte("\xff\xda")) > maxScans:
+		return fmt.Errorf("a JPEG of over %d scans must be stored upright", maxScans)
 	}
 	easel := e.usual
 	if p.Pixels > maxRedrawn/4 {
@@ -94,9 +86,6 @@ func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int
 		return ctx.Err()
 	}
 	stored, err := decode(p, whileWanted{ctx, bytes.NewReader(p.Data)})
-	if trusted && !ranOut(err) {
-		return ctx.Err()
-	}
 	if err != nil {
 		return errors.New("a photo is cut short, or is sideways or clear in a form that the node cannot decode: send it whole and upright, as a JPEG")
 	}
@@ -136,9 +125,7 @@ func (f *limitedFile) Write(p []byte) (int, error) {
 func decode(p *photo.Photo, file io.Reader) (image.Image, error) {
 	switch p.Type {
 	case "image/jpeg":
-		// A broken copy can end in zeros, which would decode as more of the picture. A whole scan may end in one or two.
-		file = io.LimitReader(file, int64(len(bytes.TrimRight(p.Data, "\x00"))+2))
-		return jpeg.Decode(io.MultiReader(file, bytes.NewBufferString(jpegEnd)))
+		return jpeg.Decode(file)
 	case "image/png":
 		return png.Decode(file)
 	case "image/gif":
@@ -148,25 +135,6 @@ func decode(p *photo.Photo, file io.Reader) (image.Image, error) {
 	default:
 		return nil, image.ErrFormat
 	}
-}
-
-// restartsMisread reports whether a JPEG has restart markers, several scans and subsampled colour.
-// Go's decoder counts the blocks between those markers as if each scan held all components, and so runs out in a whole picture.
-func restartsMisread(file []byte) bool {
-	const startOfScan, restartInterval, fullSampling = "\xff\xda", "\xff\xdd\x00\x04", 0x11
-	if bytes.Count(file, []byte(startOfScan)) < 2 || !bytes.Contains(file, []byte(restartInterval)) {
-		return false
-	}
-	// These start the header of a frame with three components, in which the first one's sampling follows the picture's size.
-	return slices.ContainsFunc([]string{"\xff\xc0\x00\x11", "\xff\xc1\x00\x11", "\xff\xc2\x00\x11"}, func(start string) bool {
-		_, header, _ := bytes.Cut(file, []byte(start))
-		return len(header) > 7 && header[7] != fullSampling
-	})
-}
-
-// ranOut reports whether a JPEG's decoder met a marker, or the file's end, in place of more of the picture.
-func ranOut(err error) bool {
-	return slices.Contains([]error{io.ErrUnexpectedEOF, jpeg.FormatError("missing 0xff00 sequence"), jpeg.FormatError("short Huffman data"), jpeg.FormatError("bad RST marker")}, err)
 }
 
 // whileWanted stops a decoder once its question has been given up.

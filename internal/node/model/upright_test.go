@@ -18,7 +18,6 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/photo"
 )
 
@@ -135,7 +134,7 @@ func TestAJPEGWithNoEndMarkerPassesOnlyIfItIsWhole(t *testing.T) {
 	var file bytes.Buffer
 	jpeg.Encode(&file, picture, nil)
 	for _, lost := range []int{2, 100, file.Len() / 2} {
-		for _, tail := range [][]byte{nil, []byte(jpegEnd), make([]byte, 10*file.Len())} {
+		for _, tail := range [][]byte{nil, []byte("\xff\xd9"), make([]byte, 10*file.Len())} {
 			p, err := photo.Clean(slices.Concat(file.Bytes()[:file.Len()-lost], tail))
 			if err = errors.Join(err, newEasels().redraw(t.Context(), &p, true, maxGrowth)); (err == nil) != (lost == 2) {
 				t.Errorf("with %.4q for its last %d bytes: %v", tail, lost, err)
@@ -155,7 +154,7 @@ func TestAProgressiveJPEGWithRestartMarkersPasses(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASidewaysProgressiveJPEGWithRestartMarkersIsRejected(t *testing.T) {
+func TestASidewaysProgressiveJPEGWithRestartMarkersIsRejected(t *testing.T) {
 	file, err := os.ReadFile("testdata/progressive-with-restarts.jpg")
 	p, cleanErr := photo.Clean(file)
 	if err = errors.Join(err, cleanErr); err != nil {
@@ -163,7 +162,9 @@ func TestKnownIssueASidewaysProgressiveJPEGWithRestartMarkersIsRejected(t *testi
 	}
 	p.Orientation = 6
 	err = newEasels().redraw(t.Context(), &p, true, maxGrowth)
-	known.Issue(t, err != nil, "the photo got %v", err)
+	if err == nil || !strings.Contains(err.Error(), "upright") {
+		t.Errorf("the photo got %v", err)
+	}
 }
 
 func TestRedrawingStopsAtItsLimitOfBytes(t *testing.T) {

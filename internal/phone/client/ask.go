@@ -75,6 +75,8 @@ type Details struct {
 	Attempts    int        `json:"attempts"` // times that this call sealed the question; resuming is none
 	// Advice is for the app's author. It is set if the request had to wait on this device behind its sender's others.
 	Advice string `json:"advice,omitempty"`
+	// LingerRefused says that the node had no room to wait for a sleeping app, and waits only the usual 8 s.
+	LingerRefused bool `json:"linger_refused,omitempty"`
 	// Receipt lets anyone check the seat, the measurement and the checkpoint offline.
 	Receipt *Receipt `json:"-"`
 }
@@ -216,21 +218,22 @@ func (c *Client) Ask(ctx context.Context, q Question) (*Answer, error) {
 	if err := a.end(err, call.Ending{Waited: time.Since(began)}); err != nil {
 		return nil, err
 	}
-	_, content := a.call.Response()
-	return &Answer{content, newDetails(a.call.Destination())}, nil
+	head, content := a.call.Response()
+	return &Answer{content, newDetails(a.call.Destination(), head)}, nil
 }
 
-func newDetails(d call.Destination) Details {
+func newDetails(d call.Destination, head *framed.Response) Details {
 	receipt := newReceipt(d.Recipient, d.View, d.SealedAt)
 	return Details{
-		Pool:        d.Recipient.Pool(),
-		Hardware:    receipt.Hardware,
-		Seat:        d.Seating.Seat,
-		LiveSeats:   int(d.Seating.Live),
-		Measurement: receipt.Measurement,
-		Checkpoint:  receipt.Checkpoint,
-		Draws:       d.Draws,
-		Attempts:    d.Attempts,
-		Receipt:     receipt,
+		Pool:          d.Recipient.Pool(),
+		LingerRefused: head.Header.Get(layout.LingerField) != "",
+		Hardware:      receipt.Hardware,
+		Seat:          d.Seating.Seat,
+		LiveSeats:     int(d.Seating.Live),
+		Measurement:   receipt.Measurement,
+		Checkpoint:    receipt.Checkpoint,
+		Draws:         d.Draws,
+		Attempts:      d.Attempts,
+		Receipt:       receipt,
 	}
 }

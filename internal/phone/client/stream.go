@@ -78,7 +78,7 @@ func (s *Stream) pass(content []byte) {
 func (s *Stream) start() {
 	a := s.asking
 	head, _ := a.call.Response()
-	s.Details = newDetails(a.call.Destination())
+	s.Details = newDetails(a.call.Destination(), head)
 	if a.pass != nil && a.pass.queued {
 		s.Advice = SpreadAdvice
 	}

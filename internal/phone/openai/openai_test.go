@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"larchmere.example/blindlot/internal/testkit/phototest"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -30,16 +31,16 @@ func asChat(body string, memory *Memory) (string, error) {
 	return string(r.Encode()), nil
 }
 
-const fullRequest = `{"model":"m","instructions":"Be brief.","user":"ann","store":false,"max_output_tokens":9,"reasoning":{"effort":"low"},
-	"input":[{"role":"user","content":[{"type":"input_text","text":"q"},{"type":"input_image","detail":"low","image_url":"data:;base64,/9j//gAFR1BT/9oAAgE="}]},
+var fullRequest = `{"model":"m","instructions":"Be brief.","user":"ann","store":false,"max_output_tokens":9,"reasoning":{"effort":"low"},
+	"input":[{"role":"user","content":[{"type":"input_text","text":"q"},{"type":"input_image","detail":"low","image_url":"` + strings.Replace(phototest.URL(phototest.JPEG("a", "\xff\xfe\x00\x05GPS")), "image/jpeg", "", 1) + `"}]},
 	{"type":"reasoning","id":"rs_1","summary":[]},{"type":"message","id":"msg_1","role":"assistant","content":[{"type":"output_text","text":"a","annotations":[]}]},
 	{"type":"function_call","call_id":"x","name":"f","arguments":"{}"},{"type":"function_call_output","call_id":"x","output":"1"}],
 	"tools":[{"type":"function","name":"f","parameters":{"properties":{"z":{},"a":{}}}}],"tool_choice":{"type":"function","name":"f"},
 	"text":{"format":{"type":"json_schema","name":"s","schema":{"type":"object"}}}}`
 
 func TestARequestBecomesAChat(t *testing.T) {
-	const want = `{"max_tokens":9,"messages":[{"content":"Be brief.","role":"system"},{"content":[{"text":"q","type":"text"},` +
-		`{"image_url":{"detail":"low","url":"data:image/jpeg;base64,/9j/2gACAQ=="},"type":"image_url"}],"role":"user"},` +
+	want := `{"max_tokens":9,"messages":[{"content":"Be brief.","role":"system"},{"content":[{"text":"q","type":"text"},` +
+		`{"image_url":{"detail":"low","url":"` + phototest.URL(phototest.JPEG("a")) + `"},"type":"image_url"}],"role":"user"},` +
 		`{"content":[{"text":"a","type":"text"}],"role":"assistant","tool_calls":[{"function":{"arguments":"{}","name":"f"},"id":"call00001","type":"function"}]},` +
 		`{"content":"1","role":"tool","tool_call_id":"call00001"}],"model":"m","reasoning_effort":"low",` +
 		`"response_format":{"json_schema":{"name":"s","schema":{"type":"object"}},"type":"json_schema"},"tool_choice":{"function":{"name":"f"},"type":"function"},` +

@@ -3,7 +3,6 @@ package proxy
 import (
 	"bytes"
 	"crypto/rand"
-	"encoding/base64"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/server/economy"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -35,8 +35,7 @@ func BenchmarkAddedWait(b *testing.B) {
 	photo := func(size int) string {
 		pixels := make([]byte, size/4*3)
 		rand.Read(pixels)
-		pixels = bytes.ReplaceAll(pixels, []byte{0xff}, []byte{0}) // a JPEG's coded data holds no marker
-		return `[{"type":"image_url","image_url":{"url":"data:image/jpeg;base64,/9j/2gAC` + base64.StdEncoding.EncodeToString(pixels) + `"}}]`
+		return `[{"type":"image_url","image_url":{"url":"` + phototest.URL(phototest.JPEG(string(pixels))) + `"}}]`
 	}
 	for _, c := range []struct{ name, content string }{
 		{"text", `"` + strings.Repeat("q", 3000) + `"`},

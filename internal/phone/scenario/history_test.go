@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -120,8 +120,8 @@ func noise(dice *rand.Rand, size int) string {
 
 // taggedPhoto returns the content of a message with a photo, which has metadata for the phone to remove.
 func taggedPhoto(pixels string) []message {
-	jpeg := "\xff\xd8\xff\xe1\x00\x1cExif\x00\x00GPS 51.5007N 0.1246W\xff\xda\x00\x02" + pixels + "\xff\xd9"
-	return []message{{"type": "image_url", "image_url": message{"url": "data:image/jpeg;base64," + base64.StdEncoding.EncodeToString([]byte(jpeg))}}}
+	jpeg := phototest.JPEG(pixels, "\xff\xe1\x00\x1cExif\x00\x00GPS 51.5007N 0.1246W")
+	return []message{{"type": "image_url", "image_url": message{"url": phototest.URL(jpeg)}}}
 }
 
 func TestWhateverBefallsAChatTheModelIsAskedTheSameForOneToken(t *testing.T) {

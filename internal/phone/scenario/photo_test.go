@@ -3,26 +3,19 @@ package scenario
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 )
 
 // A photo's EXIF block and a message's name would tell the node who asks, and from where.
 func TestANodeLearnsNoNameOrPlace(t *testing.T) {
-	const (
-		exif    = "\xff\xe1\x00\x1cExif\x00\x00GPS 51.5007N 0.1246W"
-		picture = "\xff\xda\x00\x02\x01\x02\x03\xff\xd9"
-		tagged  = "\xff\xd8" + exif + picture
-		clean   = "\xff\xd8" + picture
-	)
-	url := func(photo string) string {
-		return "data:image/jpeg;base64," + base64.StdEncoding.EncodeToString([]byte(photo))
-	}
+	const exif = "\xff\xe1\x00\x1cExif\x00\x00GPS 51.5007N 0.1246W"
+	tagged, clean, url := phototest.JPEG("abc", exif), phototest.JPEG("abc"), phototest.URL
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		var got []byte
 		f.Engine = func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {

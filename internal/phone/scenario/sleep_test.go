@@ -98,3 +98,16 @@ func TestAnAppThatMaySleepStillCancelsAtOnce(t *testing.T) {
 		})
 	})
 }
+
+func TestAnAppLearnsThatAFullNodeRefusedItsLinger(t *testing.T) {
+	simulateFleet(t, 1, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.ConfigureNodes(`{"answer_mib": 1}`)
+		f.Linger = 2 * time.Minute
+		p.restart()
+		for _, refused := range []bool{false, true} { // The first answer is kept for its phone, and leaves no whole MiB.
+			if answer, err := p.Ask(t.Context(), []byte("q")); err != nil || answer.LingerRefused != refused {
+				t.Fatalf("got %+v, %v; want a refusal: %v", answer, err, refused)
+			}
+		}
+	})
+}

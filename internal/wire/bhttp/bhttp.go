@@ -29,11 +29,11 @@ const (
 	Indeterminate = framed.Indeterminate
 )
 
-// The functions of package framed.
-var (
-	NewRequestDecoder  = framed.NewRequestDecoder
-	NewResponseDecoder = framed.NewResponseDecoder
-)
+// NewRequestDecoder returns a Decoder of one request.
+func NewRequestDecoder() *Decoder { return new(Decoder) }
+
+// NewResponseDecoder returns a Decoder of one response.
+func NewResponseDecoder() *Decoder { return framed.NewResponseDecoder() }
 
 // ParseRequest decodes a whole request.
 func ParseRequest(message []byte) (head Request, content []byte, err error) {

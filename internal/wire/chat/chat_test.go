@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/testkit/known"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 )
 
 func scrub(body string) (string, error) {
@@ -32,7 +33,7 @@ func withSchema(schema string) string {
 }
 
 func TestOnlyWhatShapesTheAnswerIsKept(t *testing.T) {
-	const jpeg = "\xff\xd8\xff\xda\x00\x02\x01\x02\x03\xff\xd9"
+	jpeg := phototest.JPEG("abc")
 	url := func(photo string) string { return base64.StdEncoding.EncodeToString([]byte(photo)) }
 	tagged := url(jpeg[:2] + "\xff\xe1\x00\x0bExif\x00\x00GPS" + jpeg[2:])
 	for name, c := range map[string]struct{ in, want string }{
@@ -93,7 +94,7 @@ func TestASchemaKeepsItsOrder(t *testing.T) {
 }
 
 func TestRefusalsNameTheFieldAndQuoteNothing(t *testing.T) {
-	huge := base64.StdEncoding.EncodeToString([]byte("\xff\xd8\xff\xc0\x00\x07\x08\xff\xff\xff\xff\xff\xda\x00\x02\x01"))
+	huge := base64.StdEncoding.EncodeToString([]byte(phototest.Claiming(65535)))
 	for body, want := range map[string]string{
 		withPart(`{"type":"image_url","image_url":{"url":"https://secret.example"}}`):            "messages[0].content[0].image_url.url: it links to a remote",
 		withPart(`{"type":"image_url","image_url":"file:///secret"}`):                            "remote",
@@ -144,7 +145,7 @@ func TestParsingTakesASmallMultipleOfTheBytes(t *testing.T) {
 		"a schema":       withSchema(`{"enum":[` + fill(`{}`) + `]}`),
 		"dropped values": with(`"metadata":[` + fill(`{}`) + `]`),
 		"null fields":    with(fill(`"a":null`)),
-		"a photo":        withPart(`{"type":"image_url","image_url":"data:image/jpeg;base64,/9j/2gAC` + strings.Repeat(`AA\/A`, size/5) + `"}`),
+		"a photo":        withPart(`{"type":"image_url","image_url":"` + strings.ReplaceAll(phototest.URL(phototest.JPEG(strings.Repeat("\xfc\x00\x00", size/5))), "/", `\/`) + `"}`),
 	} {
 		data := []byte(body)
 		var before, after runtime.MemStats
@@ -212,7 +213,7 @@ func TestEmbeddings(t *testing.T) {
 
 // The node parses what the phone encoded, so that must pass and come out the same.
 func FuzzParse(f *testing.F) {
-	f.Add([]byte(withPart(`{"type":"image_url","image_url":{"url":"data:;base64,/9j/2gACAQ=="}},{"type":"input_audio","input_audio":{"data":"//MUAAAAAAAAAAAAAAAAAAAAAAAAAAAA","format":"wav"}}`)))
+	f.Add([]byte(withPart(`{"type":"image_url","image_url":{"url":"` + phototest.URL(phototest.JPEG("a")) + `"}},{"type":"input_audio","input_audio":{"data":"//MUAAAAAAAAAAAAAAAAAAAAAAAAAAAA","format":"wav"}}`)))
 	f.Add([]byte(withSchema(`{"$ref":"#/a/0","a":[{"pattern":"^a+$","anyOf":[{}]}]}`)))
 	f.Add([]byte(with(`"grammar":"root ::= (\"a\" | [b])+ x{2}\nx ::= \"c\"","logit_bias":{"1":2},"stop":"a","tool_choice":"auto","seed":-1`)))
 	f.Add([]byte(`{"input":["a"],"choices":[{"delta":{"tool_calls":[{"index":0}]}}]}`))
@@ -234,8 +235,8 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed(t *testing.T) {
-	const picture = "\xff\xda\x00\x02\x01\x02\x03\xff\xd9"
-	const tagged = "\xff\xd8\xff\xe1\x00\x0eExif\x00\x00SECRET" + picture
+	picture := phototest.JPEG("abc")[2:]
+	tagged := "\xff\xd8\xff\xe1\x00\x0eExif\x00\x00SECRET" + picture
 	const svg = `<svg xmlns="http://www.w3.org/2000/svg"><metadata>SECRET</metadata><circle r="1"/></svg>`
 	for _, file := range []string{
 		"\x89SCAN\x00\x01author=SECRET", "\x1f\x8b\x08\x00", "BZh91AY&SY\xff", "\xfd7zXZ\x00", "\r\n" + tagged, "scan.txt\x00\x00ustar",

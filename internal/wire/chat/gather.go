@@ -89,38 +89,10 @@ func (g *Gathered) continued(piece OutputCall) int {
 
 func (c *gatheredCall) whole() bool { return jsontext.Value(c.arguments).IsValid(lenient) }
 
-// KeepFirstCall drops every later call, and reports whether there was one.
-func (g *Gathered) KeepFirstCall() bool {
-	had := len(g.calls)
-	g.calls = g.calls[:min(had, 1)]
-	return had > 1
-}
-
 // CallsWhole reports whether each call has a name, and arguments that are one JSON value or nothing.
 func (g *Gathered) CallsWhole() bool {
 	cut := func(c *gatheredCall) bool { return c != nil && (c.name == "" || len(c.arguments) > 0 && !c.whole()) }
 	return !slices.ContainsFunc(g.calls, cut) && !cut(g.function)
-}
-
-// FillEmptyCalls gives an empty object to each call that has no arguments, if wanted takes its name. It returns those pieces, as Add does.
-func (g *Gathered) FillEmptyCalls(wanted func(name string) bool) (pieces Output) {
-	piece := OutputFunction{Arguments: "{}"}
-	fill := func(c *gatheredCall) bool {
-		empty := c != nil && len(c.arguments) == 0 && wanted(c.name)
-		if empty {
-			g.addFunction(c, piece)
-		}
-		return empty
-	}
-	for at, c := range g.calls {
-		if fill(c) {
-			pieces.ToolCalls = append(pieces.ToolCalls, OutputCall{Index: &at, Function: piece})
-		}
-	}
-	if fill(g.function) {
-		pieces.FunctionCall = &piece
-	}
-	return pieces
 }
 
 func (g *Gathered) grow(text []byte, more string) []byte {

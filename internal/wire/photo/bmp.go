@@ -19,8 +19,8 @@ func cleanBMP(data []byte) (Photo, error) {
 		profileAt          = 108
 		rle8, rle4, masked = 1, 2, 3
 	)
-	if has(data, fileHead, "\x0c\x00\x00\x00") {
-		data = widenCore(data)
+	if has(data, fileHead, "\x0c\x00\x00\x00") { // OS/2's short header
+		return Photo{}, errCoding
 	}
 	if len(data) < fileHead+infoSize {
 		return Photo{}, errDamaged
@@ -52,26 +52,4 @@ func cleanBMP(data []byte) (Photo, error) {
 	binary.LittleEndian.PutUint32(out.data[2:], uint32(rowsAt+size))
 	// Some programs leave out the last row's padding.
 	return Photo{Type: "image/bmp", Data: append(out.data[:rowsAt+size-padding], make([]byte, padding)...), Pixels: width * rows}, nil
-}
-
-// widenCore rewrites a bitmap with OS/2's short header, and three bytes for each colour, in the usual form. It returns nil for a damaged one.
-func widenCore(data []byte) []byte {
-	const coloursAt = fileHead + coreSize
-	if len(data) < coloursAt {
-		return nil
-	}
-	short := func(at int) uint32 { return uint32(binary.LittleEndian.Uint16(data[at:])) }
-	rowsAt, depth, count := binary.LittleEndian.Uint32(data[10:]), short(24), uint32(0)
-	if rowsAt < coloursAt || uint64(rowsAt) > uint64(len(data)) {
-		return nil
-	}
-	if depth <= 8 {
-		count = min(1<<depth, (rowsAt-coloursAt)/3)
-	}
-	head := []uint32{0, 0, fileHead + infoSize + 4*count, infoSize, short(18), short(20), depth<<16 | 1, 0, 0, 0, 0, count, 0}
-	out, _ := binary.Append([]byte("BM"), binary.LittleEndian, head) // numbers always encode
-	for colour := range slices.Chunk(data[coloursAt:][:3*count], 3) {
-		out = append(append(out, colour...), 0)
-	}
-	return append(out, data[rowsAt:]...)
 }

@@ -1,18 +1,29 @@
 package photo
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"iter"
+	"math"
+	"slices"
 )
 
 // PNG, WebP and GIF are plain lists of named pieces, so each is cleaned by copying the pieces that draw the picture.
 
 const pngSignature = "\x89PNG\r\n\x1a\n"
 
+// pngChunks are those that draw the picture, with the most that each may hold.
+var pngChunks = map[string]int{
+	"IHDR": 13, "PLTE": 768, "tRNS": 256, "gAMA": 4, "cHRM": 32, "sRGB": 1, "cICP": 4, "sBIT": 4, "CgBI": 4, "acTL": 8, "fcTL": 26,
+	"IDAT": math.MaxInt32, "fdAT": math.MaxInt32,
+}
+
 func cleanPNG(data []byte) (Photo, error) {
 	const framing = 12 // a chunk's length, name and checksum
 	p := Photo{Type: "image/png", Data: append(make([]byte, 0, len(data)), pngSignature...)}
+	var turns orientations
+	pixelsAt, textRoom := 0, int64(32<<20)
 	for rest := data[len(pngSignature):]; len(rest) >= framing; {
 		chunk, ok := section(rest, 0, framing+uint64(binary.BigEndian.Uint32(rest)))
 		if !ok {
@@ -26,16 +37,25 @@ func cleanPNG(data []byte) (Photo, error) {
 				return p, errDamaged
 			}
 			p.Pixels = max(p.Pixels, uint64(binary.BigEndian.Uint32(body))*uint64(binary.BigEndian.Uint32(body[4:])))
-			p.Data = append(p.Data, chunk...)
-		case "PLTE", "IDAT", "tRNS", "gAMA", "cHRM", "sRGB", "cICP", "sBIT", "CgBI", "acTL", "fcTL", "fdAT":
-			p.Data, p.Animated = append(p.Data, chunk...), p.Animated || name == "fdAT"
+		case "IDAT":
+			pixelsAt = cmp.Or(pixelsAt, len(p.Data))
 		case "eXIf":
-			if block := p.orient(body); block != nil {
-				p.Data = appendPNGChunk(p.Data, name, block)
-			}
+			turns.readEXIF(body)
+		case "tEXt", "zTXt", "iTXt":
+			ok = turns.readPNGText(name, body, &textRoom)
 		case "IEND":
+			if block := turns.apply(&p); block != nil {
+				p.Data = slices.Insert(p.Data, cmp.Or(pixelsAt, len(p.Data)), appendPNGChunk(nil, "eXIf", block)...)
+			}
 			p.Data = appendPNGChunk(p.Data, name, nil)
 			return p, nil
+		}
+		most, kept := pngChunks[name]
+		if !ok || kept && len(body) > most {
+			break
+		}
+		if kept {
+			p.Data, p.Animated = append(p.Data, chunk...), p.Animated || name == "fdAT"
 		}
 	}
 	return p, errDamaged
@@ -70,6 +90,9 @@ func cleanWebP(data []byte) (Photo, error) {
 		hasEXIF       = 0x08
 		alphaOrMotion = 0x12
 	)
+	const animationSize, frameHead = 6, 16
+	pixelChunks := []string{"VP8 ", "VP8L", "ALPH"}
+	var turns orientations
 	p := Photo{Type: "image/webp", Data: append(make([]byte, 0, len(data)), data[:riffHead]...)}
 	file, ok := section(data, 0, 8+uint64(binary.LittleEndian.Uint32(data[4:])))
 	if !ok || len(file) < riffHead {
@@ -86,17 +109,28 @@ func cleanWebP(data []byte) (Photo, error) {
 			flagsAt = len(p.Data) + 8
 			p.Data = appendRIFFChunk(p.Data, name, body)
 			p.Data[flagsAt] &= alphaOrMotion
-		case "VP8 ", "VP8L", "ALPH", "ANIM", "ANMF":
-			p.Data = appendRIFFChunk(p.Data, name, body)
+		case "ANIM":
+			p.Data = appendRIFFChunk(p.Data, name, body[:min(len(body), animationSize)])
+		case "ANMF": // A frame has chunks of its own.
+			frame := slices.Clone(body[:min(len(body), frameHead)])
+			for name, body := range riffChunks(body[len(frame):]) {
+				if slices.Contains(pixelChunks, name) {
+					frame = appendRIFFChunk(frame, name, body)
+				}
+			}
+			p.Data = appendRIFFChunk(p.Data, name, frame)
 		case "EXIF":
-			if flagsAt == 0 {
-				continue // decoders look for it only under the extended header
-			}
-			if block := p.orient(body); block != nil {
-				p.Data = appendRIFFChunk(p.Data, name, block)
-				p.Data[flagsAt] |= hasEXIF
-			}
+			turns.readEXIF(body)
+		case "XMP ":
+			turns.readXMP(body)
 		}
+		if slices.Contains(pixelChunks, name) {
+			p.Data = appendRIFFChunk(p.Data, name, body)
+		}
+	}
+	if flagsAt != 0 && turns.apply(&p) != nil { // Decoders look for an orientation only under the extended header.
+		p.Data = appendRIFFChunk(p.Data, "EXIF", turns.apply(&p))
+		p.Data[flagsAt] |= hasEXIF
 	}
 	binary.LittleEndian.PutUint32(p.Data[4:], uint32(len(p.Data)-8))
 	return p, nil
@@ -131,9 +165,9 @@ func appendRIFFChunk(dst []byte, name string, body []byte) []byte {
 
 func cleanGIF(data []byte) (Photo, error) {
 	const (
-		screenSize, imageSize     = 13, 10
-		extension, image, trailer = 0x21, 0x2c, 0x3b
-		graphicControl            = 0xf9
+		screenSize, imageSize       = 13, 10
+		extension, image, trailer   = 0x21, 0x2c, 0x3b
+		graphicControl, controlSize = 0xf9, 8
 	)
 	p := Photo{Type: "image/gif"}
 	if len(data) < screenSize || len(data) < screenSize+paletteSize(data[10]) {
@@ -162,6 +196,9 @@ func cleanGIF(data []byte) (Photo, error) {
 			at += 1 + int(data[at])
 		}
 		at++
+		if keep && data[start] == extension && at-start != controlSize {
+			break
+		}
 		if keep && at <= len(data) {
 			p.Data = append(p.Data, data[start:at]...)
 		}

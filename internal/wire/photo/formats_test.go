@@ -2,10 +2,10 @@ package photo
 
 import (
 	"bytes"
+	"compress/zlib"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"image"
 	"image/jpeg"
 	"image/png"
@@ -16,7 +16,7 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/testkit/known"
+	"larchmere.example/blindlot/internal/testkit/phototest"
 )
 
 var bitmap = "BM" + le32(58) + le32(0) + le32(54) + le32(40) + le32(1) + le32(1) + "\x01\x00\x18\x00" + strings.Repeat("\x00", 24) + "\xff\xff\xff\x00"
@@ -46,8 +46,8 @@ func oldJPEGScan(comment string) []byte {
 	}, 1)
 }
 
-func TestAScannersTIFFKeepsItsTables(t *testing.T) {
-	if p, err := Clean(oldJPEGScan("SECRET")); err != nil || !bytes.Equal(p.Data, oldJPEGScan("\x00\x00\x00\x00\x00\x00")) {
+func TestAScannersOldJPEGIsRefusedAndAThumbnailGoes(t *testing.T) {
+	if p, err := Clean(oldJPEGScan("SECRET")); !errors.Is(err, errCoding) {
 		t.Errorf("got %q, %v", p.Data, err)
 	}
 	thumbnail := tiffOf("scanSECRET", map[uint16]int{259: 1, 273: 8, 279: 4, 513: 12, 514: 6}, 1)
@@ -107,13 +107,15 @@ func TestABitmapLosesWhatFollowsItsPicture(t *testing.T) {
 	}
 }
 
-func TestKnownIssueABitmapThatWrapsAPNGIsRefused(t *testing.T) {
+func TestABitmapThatWrapsAPNGIsRefused(t *testing.T) {
 	const isPNG = 5
 	file := load(t, "png")
 	width, height := int(binary.BigEndian.Uint32(file[16:])), int(binary.BigEndian.Uint32(file[20:]))
 	_, err := Clean([]byte("BM" + le32(54+len(file)) + le32(0) + le32(54) + le32(40) + le32(width) + le32(height) +
 		"\x01\x00\x00\x00" + le32(isPNG) + le32(len(file)) + strings.Repeat("\x00", 16) + string(file)))
-	known.Issue(t, err != nil, "got %v", err)
+	if err == nil {
+		t.Error("it passed, with whatever the PNG holds")
+	}
 }
 
 func TestATIFFLosesItsPreviews(t *testing.T) {
@@ -127,24 +129,25 @@ func TestATIFFLosesItsPreviews(t *testing.T) {
 	}
 	const head, pixels, firstAt = "II*\x00\x14\x00\x00\x00", "SECRETpixels", 20
 	preview, main := []int{254, 1, 256, 2, 257, 3, 273, 8, 279, 6}, []int{254, 0, 256, 6, 257, 1, 273, 14, 279, 6}
-	for name, c := range map[string]struct {
-		directories string
-		orientation Orientation
-	}{
-		"after the picture":  {directory(firstAt+66, main...) + directory(0, preview...), Upright},
-		"before the picture": {directory(firstAt+66, preview...) + directory(0, main...), Upright},
-		"as in a DNG":        {directory(0, append(preview, 274, 6, 330, firstAt+90)...) + directory(0, main...), 6},
+	for name, directories := range map[string]string{
+		"after the picture":  directory(firstAt+66, main...) + directory(0, preview...),
+		"before the picture": directory(firstAt+66, preview...) + directory(0, main...),
+		"below the picture":  directory(0, append(main, 330, firstAt+78)...) + directory(0, preview...),
 	} {
-		p, err := Clean([]byte(head + pixels + c.directories))
+		p, err := Clean([]byte(head + pixels + directories))
 		again, _ := Clean(p.Data)
 		if err != nil || bytes.Contains(p.Data, []byte("SECRET")) || !bytes.Equal(again.Data, p.Data) {
 			t.Fatalf("%s: got %q, %v", name, p.Data, err)
 		}
 		file, first, _ := openTIFF(p.Data)
 		entries, next := file.directory(first)
-		if at := file.field(entries, tagStrips); next != 0 || !has(p.Data, int(at[0]), "pixels") || orientationIn(p.Data) != c.orientation {
+		if at := file.field(entries, tagStrips); next != 0 || !has(p.Data, int(at[0]), "pixels") {
 			t.Errorf("%s: a decoder would not find the picture as it was: %q", name, p.Data)
 		}
+	}
+	raw := head + pixels + directory(0, append(preview, 330, firstAt+78)...) + directory(0, main...)
+	if p, err := Clean([]byte(raw)); !errors.Is(err, errCoding) {
+		t.Errorf("a raw file gave %q, %v", p.Data, err)
 	}
 }
 
@@ -166,14 +169,14 @@ func TestAnAnimatedAVIFIsRefusedAndAStillOneNamesNoSequence(t *testing.T) {
 const shortBitmap = "BM\x1e\x00\x00\x00\x00\x00\x00\x00\x1a\x00\x00\x00\x0c\x00\x00\x00\x01\x00\x01\x00\x01\x00\x18\x00\xff\xff\xff\x00"
 
 func TestFilesThatDecodersReadAreNotRefused(t *testing.T) {
-	const picture = "\xff\xd8\xff\xda\x00\x02scan"
+	picture := phototest.JPEG("scan")
+	unended := picture[:len(picture)-2]
 	for name, c := range map[string][2]string{
-		"OS/2's bitmap":                     {shortBitmap, bitmap},
 		"a bitmap with its reserved bytes":  {bitmap[:6] + "MINE" + bitmap[10:], bitmap},
 		"a bitmap with no last padding":     {bitmap[:len(bitmap)-1], bitmap},
 		"a JPEG with a lone marker":         {"\xff\xd8\xff\x01" + picture[2:], picture},
-		"a JPEG that ends in padding":       {picture + "\xff", picture},
-		"a JPEG with no end before another": {picture + "\xff\xd8SECRET", picture},
+		"a JPEG that ends in padding":       {unended + "\xff", picture},
+		"a JPEG with no end before another": {unended + "\xff\xd8SECRET", picture},
 	} {
 		if p, err := Clean([]byte(c[0])); err != nil || string(p.Data) != c[1] {
 			t.Errorf("%s: got %q, %v", name, p.Data, err)
@@ -188,7 +191,7 @@ func TestFilesThatDecodersReadAreNotRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnOrientationOutsideEXIFIsDropped(t *testing.T) {
+func TestAnOrientationOutsideEXIFIsKept(t *testing.T) {
 	const xmp = "http://ns.adobe.com/xap/1.0/\x00" + `<x:xmpmeta xmlns:x="adobe:ns:meta/"><rdf:RDF xmlns:rdf="http://www.w3.org/1999/02/22-rdf-syntax-ns#">` +
 		`<rdf:Description xmlns:tiff="http://ns.adobe.com/tiff/1.0/" tiff:Orientation="6"/></rdf:RDF></x:xmpmeta>`
 	const exif = exifPrefix + "MM\x00*\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00\x00\x00\x00\x00"
@@ -198,15 +201,44 @@ func TestKnownIssueAnOrientationOutsideEXIFIsDropped(t *testing.T) {
 	if err := errors.Join(jpeg.Encode(&j, picture, nil), png.Encode(&p, picture)); err != nil {
 		t.Fatal(err)
 	}
-	text := fmt.Appendf(nil, "tEXtRaw profile type exif\x00\nexif\n%8d\n%x\n", len(exif), exif)
-	chunk := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(len(text)-4)), text, binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(text)))
+	withText := func(name string, parts ...string) []byte {
+		return slices.Insert(bytes.Clone(p.Bytes()), afterHeader, appendPNGChunk(nil, name, []byte(strings.Join(parts, "")))...)
+	}
+	packed := func(text string) string {
+		var out strings.Builder
+		w := zlib.NewWriter(&out)
+		w.Write([]byte(text))
+		w.Close()
+		return out.String()
+	}
+	withXMP := func(file []byte, packet string) []byte {
+		return slices.Insert(bytes.Clone(file), 2, appendSegment(nil, app1, nil, []byte(packet))...)
+	}
+	profile := fmt.Sprintf("\nexif\n%8d\n%x\n%x\n", len(exif), exif[:20], exif[20:])
+	webP := "WEBPVP8X" + le32(10) + "\x04" + strings.Repeat("\x00", 9) + "VP8L" + le32(6) + "\x2f\x00\x00\x00\x00\x00XMP " + le32(len(xmp)) + xmp
 	for name, file := range map[string][]byte{
-		"XMP":         slices.Insert(j.Bytes(), 2, appendSegment(nil, app1, nil, []byte(xmp))...),
-		"raw profile": slices.Insert(p.Bytes(), afterHeader, chunk...),
+		"XMP":                     withXMP(j.Bytes(), xmp),
+		"an element of XMP":       withXMP(j.Bytes(), "http://ns.adobe.com/xap/1.0/\x00<tiff:Orientation>6</tiff:Orientation>"),
+		"EXIF, against stale XMP": withXMP(withXMP(j.Bytes(), exif), strings.Replace(xmp, `"6"`, `"3"`, 1)),
+		"a raw profile":           withText("tEXt", "Raw profile type exif\x00", profile),
+		"a packed one":            withText("zTXt", "Raw profile type APP1\x00\x00", packed(profile)),
+		"a PNG's XMP":             withText("iTXt", "XML:com.adobe.xmp\x00\x01\x00en\x00\x00", packed(xmp)),
+		"a WebP's":                []byte("RIFF" + le32(len(webP)) + webP),
 	} {
-		t.Run(name, func(t *testing.T) {
-			clean, err := Clean(file)
-			known.Issue(t, err == nil && clean.Orientation != 6, "got orientation %d, %v", clean.Orientation, err)
-		})
+		clean, err := Clean(file)
+		if again, _ := Clean(clean.Data); err != nil || clean.Orientation != 6 || again.Orientation != 6 || bytes.Contains(clean.Data, []byte("tiff:")) {
+			t.Errorf("%s: got orientation %d and then %d, %v", name, clean.Orientation, again.Orientation, err)
+		}
+	}
+	if clean, err := Clean(withXMP(withXMP(j.Bytes(), strings.Replace(exif, "\x06", "\x01", 1)), xmp)); err != nil || clean.Orientation != Upright {
+		t.Errorf("EXIF says that the photo is upright, and it got %d, %v", clean.Orientation, err)
+	}
+	if _, err := Clean(withText("zTXt", "Raw profile type exif\x00\x00", packed(strings.Repeat("0", 33<<20)))); err == nil {
+		t.Error("a profile too large to read was passed over")
+	}
+	tiff := tiffOf("a"+xmp, map[uint16]int{256: 1, 273: 8, 279: 1, tagXMP: 9}, 1)
+	copy(tiff[len(tiff)-14:], "\x01\x00"+le32(len(xmp)))
+	if _, err := Clean(tiff); err == nil || !strings.Contains(err.Error(), "upright") {
+		t.Errorf("a TIFF gave %v", err)
 	}
 }

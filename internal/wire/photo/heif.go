@@ -3,6 +3,7 @@ package photo
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -21,11 +22,11 @@ const maxBoxes = 1 << 16
 
 var (
 	sequenceBrands = []string{"avis", "msf1", "hevc", "hevx"}
-	pictureItems   = []string{"hvc1", "av01", "avc1", "vvc1", "grid", "iovl", "iden", "tmap"}
-	// pictureProperties say how to decode and show a picture. Others hold captions, times and a camera's calibration.
-	pictureProperties = []string{
-		"hvcC", "av1C", "avcC", "vvcC", "ispe", "pixi", "colr", "pasp", "clap", "irot", "imir", "rloc",
-		"clli", "mdcv", "a1op", "a1lx", "lsel",
+	pictureItems   = []string{"hvc1", "av01", "grid", "iovl", "iden", "tmap"}
+	// pictureProperties say how to decode and show a picture, in at most so many bytes. Others hold captions, times and a camera's calibration.
+	pictureProperties = map[string]uint64{
+		"hvcC": math.MaxUint32, "av1C": math.MaxUint32, "ispe": 12, "pixi": 13, "colr": 11, "pasp": 8, "clap": 32, "irot": 1, "imir": 1,
+		"rloc": 12, "clli": 4, "mdcv": 24, "a1op": 1, "a1lx": 13, "lsel": 2,
 	}
 )
 
@@ -53,9 +54,10 @@ func boxes(data []byte, start, end uint64) []box {
 // A heif is a file being cleaned.
 type heif struct {
 	*blank
-	needed    map[uint32]bool // the items that draw the main picture, by ID
-	pictures  map[uint32]bool // those of them that the file has
-	pixels    uint64          // of the largest picture
+	needed    map[uint32]bool   // the items that draw the main picture, by ID
+	pictures  map[uint32]string // the types of those that the file has
+	err       error             // why a picture or its configuration cannot be cleaned
+	pixels    uint64            // of the largest picture
 	locations box
 	inline    box // the bytes of items that lie inside "meta"
 }
@@ -75,7 +77,7 @@ func cleanHEIF(data []byte) (Photo, error) {
 	case !bytes.Contains(brands, []byte("mif1")) && !bytes.Contains(brands, []byte("heic")):
 		return p, errVideo
 	}
-	h := heif{blank: newBlank(data), pictures: map[uint32]bool{}}
+	h := heif{blank: newBlank(data), pictures: map[uint32]string{}}
 	for _, b := range top {
 		switch b.name {
 		case "ftyp":
@@ -93,6 +95,9 @@ func cleanHEIF(data []byte) (Photo, error) {
 		default:
 			h.free(b)
 		}
+	}
+	if h.err != nil {
+		return p, h.err
 	}
 	if len(h.pictures) == 0 || len(h.pictures) != len(h.needed) || !h.keepPictures(top[len(top)-1].end) {
 		return p, errDamaged
@@ -123,7 +128,7 @@ func (h *heif) cleanMeta(meta box) {
 		case "iloc":
 			h.locations = b
 			h.keep(b.start, b.end-b.start)
-		case "pitm", "iref", "dinf":
+		case "pitm", "iref":
 			h.keep(b.start, b.end-b.start)
 		case "hdlr":
 			h.keepStart(b, 12) // its kind, and not the name of the program that wrote it
@@ -159,10 +164,13 @@ func (h *heif) cleanItem(b box) {
 	}
 	nameAt := b.end - uint64(len(s))
 	h.keep(b.start, nameAt-b.start)
-	if slices.Contains(pictureItems, string(kind)) && h.needed[uint32(id)] {
-		h.pictures[uint32(id)] = true
-	} else {
+	switch {
+	case !h.needed[uint32(id)]:
 		copy(h.data[nameAt-4:], "free")
+	case slices.Contains(pictureItems, string(kind)):
+		h.pictures[uint32(id)] = string(kind)
+	default:
+		h.err = errCoding
 	}
 }
 
@@ -173,22 +181,47 @@ func (h *heif) cleanProperties(properties box) {
 			h.keep(b.start, b.end-b.start)
 		case "ipco":
 			for _, property := range h.keepStart(b, 0) {
-				body := h.from[property.body:property.end]
-				if property.name == "ispe" && len(body) >= 12 {
-					h.pixels = max(h.pixels, uint64(binary.BigEndian.Uint32(body[4:]))*uint64(binary.BigEndian.Uint32(body[8:])))
-				}
-				if property.name == "colr" && !has(body, 0, "nclx") {
-					h.keepStart(property, 4) // An ICC profile holds free text. It is blanked, since a decoder may insist on its box.
-				} else if slices.Contains(pictureProperties, property.name) || isAlpha(h.from, property) {
-					h.keep(property.start, property.end-property.start)
-				} else {
-					h.free(property)
-				}
+				h.cleanProperty(property)
 			}
 		default:
 			h.free(b)
 		}
 	}
+}
+
+func (h *heif) cleanProperty(b box) {
+	const versionSize = 4
+	body := h.from[b.body:b.end]
+	size, known := pictureProperties[b.name]
+	switch {
+	case b.name == "ispe" && len(body) >= 12:
+		h.pixels = max(h.pixels, uint64(binary.BigEndian.Uint32(body[4:]))*uint64(binary.BigEndian.Uint32(body[8:])))
+	case b.name == "colr" && !has(body, 0, "nclx"):
+		size = 4 // An ICC profile holds free text. It is blanked, since a decoder may insist on its box.
+	case isAlpha(h.from, b):
+		size = versionSize + uint64(bytes.IndexByte(body[versionSize:], 0))
+	case !known:
+		h.free(b)
+		return
+	}
+	h.keepStart(b, size)
+	kept := h.data[b.body:b.end]
+	if b.name == "hvcC" && !blankHEVCConfiguration(kept) || b.name == "av1C" && !blankOBUs(kept[min(versionSize, len(kept)):]) {
+		h.err = errDamaged
+	}
+}
+
+// blankUnits takes a picture of some type, whose bytes lie in those pieces of the clean file.
+func blankUnits(kind string, pieces [][]byte) bool {
+	units := cryptobyte.String(slices.Concat(pieces...))
+	whole := []byte(units)
+	if kind == "hvc1" && !blankNALUnits(&units, 4, math.MaxUint64) || kind == "av01" && !blankOBUs(whole) {
+		return false
+	}
+	for _, piece := range pieces {
+		whole = whole[copy(piece, whole):]
+	}
+	return true
 }
 
 // keepPictures reads the "iloc" box, and copies the bytes of each picture. They must lie before end.
@@ -215,17 +248,22 @@ func (h *heif) keepPictures(end uint64) bool {
 		if method == inMeta {
 			base += h.inline.body
 		}
+		var pieces [][]byte
 		for range extents {
 			var offset, length uint64
 			if !s.Skip(indexSize) || !readNumber(&s, offsetSize, &offset) || !readNumber(&s, lengthSize, &length) {
 				return false
 			}
-			if !h.pictures[uint32(id)] {
+			if h.pictures[uint32(id)] == "" {
 				continue
 			}
 			if method > inMeta || length == 0 || !h.keep(base+offset, length) || base+offset+length > end {
 				return false
 			}
+			pieces = append(pieces, h.data[base+offset:][:length])
+		}
+		if !blankUnits(h.pictures[uint32(id)], pieces) {
+			return false
 		}
 	}
 	return true

@@ -2,132 +2,220 @@ package photo
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"slices"
 )
 
 // JPEG's markers, from ITU-T T.81, table B.1.
 const (
-	markerPrivate    = 0x01
-	markerFirstFrame = 0xc0
-	markerHuffman    = 0xc4
-	markerReserved   = 0xc8
-	markerArithmetic = 0xcc
-	markerLastFrame  = 0xcf
-	markerRestart0   = 0xd0
-	markerRestart7   = 0xd7
-	markerStart      = 0xd8
-	markerEnd        = 0xd9
-	markerScan       = 0xda
-	markerJFIF       = 0xe0
-	markerEXIF       = 0xe1
-	markerAdobe      = 0xee
+	markerPrivate     = 0x01
+	markerBaseline    = 0xc0
+	markerProgressive = 0xc2
+	markerHuffman     = 0xc4
+	markerLastFrame   = 0xcf
+	markerRestart     = 0xd0
+	markerStart       = 0xd8
+	markerEnd         = 0xd9
+	markerScan        = 0xda
+	markerQuantizers  = 0xdb
+	markerInterval    = 0xdd
+	markerJFIF        = 0xe0
+	markerEXIF        = 0xe1
+	markerAdobe       = 0xee
 )
 
-// cleanJPEG keeps the first picture's tables, frames and scans. Gain maps, depth maps and video follow its end, and go.
-func cleanJPEG(data []byte) (Photo, error) {
-	p := Photo{Type: "image/jpeg", Data: append(make([]byte, 0, len(data)), 0xff, markerStart)}
-	scanned := false
-	for rest := data[2:]; ; {
+const (
+	// maxScans and maxProgressive, in pixels, bound the work and memory of a progressive picture, whose scans can pass over every block in a few bytes.
+	maxScans, maxProgressive = 100, 256 << 20
+	jfifSize, adobeSize      = 12, 12
+)
+
+// A jpegFile is a JPEG being cleaned.
+type jpegFile struct {
+	orientations
+	head, body []byte // the segments that say how to read the colours, and all others
+	tables     [2][4]*huffman
+	interval   int // the units between restart markers, or 0
+
+	kind       byte // the frame's marker
+	pixels     uint64
+	components []*component
+	units      int // in a scan of several components
+	scans      int
+	scansEnd   int // in body
+}
+
+// cleanJPEG keeps the first picture's tables, frame and scans. Gain maps, depth maps and video follow its end, and go.
+// shared has the tables that a TIFF keeps apart from its strips.
+func cleanJPEG(data []byte, shared [2][4]*huffman) (Photo, error) {
+	j := jpegFile{body: make([]byte, 0, len(data)), tables: shared}
+	if err := j.read(data); err != nil {
+		return Photo{}, err
+	}
+	// A progressive picture may leave out some of its detail.
+	if j.scans == 0 || slices.ContainsFunc(j.components, func(c *component) bool { return c.seen&1 == 0 }) {
+		return Photo{}, errDamaged
+	}
+	p := Photo{Type: "image/jpeg", Pixels: j.pixels}
+	if block := j.apply(&p); block != nil {
+		j.head = appendSegment(j.head, markerEXIF, []byte(exifPrefix), block)
+	}
+	p.Data = slices.Concat([]byte{0xff, markerStart}, j.head, j.body[:j.scansEnd], []byte{0xff, markerEnd})
+	return p, nil
+}
+
+// read takes segments until the end marker, or until the picture is whole, since some cameras leave that marker out.
+func (j *jpegFile) read(data []byte) error {
+	for rest := data[min(2, len(data)):]; j.scans == 0 || slices.ContainsFunc(j.components, func(c *component) bool { return ^c.final != 0 }); {
 		// Decoders skip stray bytes between segments, and so does this.
-		rest = rest[nextMarker(rest):]
+		rest = rest[nextMarker(rest, false):]
 		switch {
-		case scanned && (len(rest) == 0 || rest[1] == markerStart):
-			return p, nil // some cameras leave out the end marker, also before a second picture
-		case len(rest) == 0, !scanned && rest[1] == markerEnd, rest[1] == markerStart:
-			return p, errDamaged
-		case rest[1] == markerEnd:
-			p.Data = append(p.Data, 0xff, markerEnd)
-			return p, nil
+		case has(rest, 0, "\xff\xd9"):
+			return nil
+		case len(rest) < 4 || rest[1] == markerStart:
+			return errDamaged
 		case rest[1] == markerPrivate: // it has no segment
 			rest = rest[2:]
 			continue
-		case len(rest) < 4:
-			return p, errDamaged
 		}
-		marker := rest[1]
 		segment, ok := section(rest, 0, 2+uint64(binary.BigEndian.Uint16(rest[2:])))
 		if !ok || len(segment) < 4 {
-			return p, errDamaged
+			return errDamaged
 		}
-		body := segment[4:]
 		rest = rest[len(segment):]
-		switch {
+		switch marker, body := segment[1], segment[4:]; {
 		case marker == markerScan:
-			coded := rest[:nextMarker(rest)]
-			for len(coded) > 0 && coded[len(coded)-1] == 0xff { // padding before the marker
-				coded = coded[:len(coded)-1]
-			}
-			p.Data = append(append(p.Data, segment...), coded...)
-			rest, scanned = rest[len(coded):], true
-		case marker == markerJFIF && has(body, 0, "JFIF\x00") && len(body) >= 14:
-			p.Data = appendSegment(p.Data, marker, body[:12], []byte{0, 0}) // with no thumbnail
-		case marker == markerAdobe && has(body, 0, "Adobe") && len(body) >= 12:
-			p.Data = appendSegment(p.Data, marker, body[:12], nil) // it says how to read the colours
+			j.body = append(j.body, segment...)
+			rest, ok = j.readScan(body, rest)
+		case marker == markerHuffman, marker == markerQuantizers:
+			ok = j.readTables(marker, body)
+		case marker == markerInterval && len(body) >= 2:
+			j.interval, j.body = int(binary.BigEndian.Uint16(body)), appendSegment(j.body, marker, body[:2], nil)
+		case marker >= markerBaseline && marker <= markerProgressive:
+			j.body, ok = append(j.body, segment...), j.readFrame(marker, body)
+		case marker > markerProgressive && marker <= markerLastFrame: // lossless, arithmetic or hierarchical
+			return errCoding
+		case marker == markerJFIF && has(body, 0, "JFIF\x00") && len(body) >= jfifSize+2:
+			j.head = appendSegment(j.head, marker, body[:jfifSize], []byte{0, 0}) // with no thumbnail
+		case marker == markerAdobe && has(body, 0, "Adobe") && len(body) >= adobeSize:
+			j.head = appendSegment(j.head, marker, body[:adobeSize], nil)
 		case marker == markerEXIF && has(body, 0, exifPrefix):
-			if block := p.orient(body); block != nil {
-				p.Data = appendSegment(p.Data, marker, []byte(exifPrefix), block)
-			}
-		case marker >= markerFirstFrame && marker < markerJFIF && marker != markerReserved:
-			p.Data = append(p.Data, segment...)
-			if marker <= markerLastFrame && marker != markerHuffman && marker != markerArithmetic && len(body) >= 5 {
-				p.Pixels += uint64(binary.BigEndian.Uint16(body[1:])) * uint64(binary.BigEndian.Uint16(body[3:]))
-			}
+			j.readEXIF(body)
+		case marker == markerEXIF:
+			j.readXMP(body)
+		}
+		if !ok {
+			return errDamaged
 		}
 	}
+	return nil
 }
 
-// blankJPEG overwrites the metadata in a JPEG file, or the head of one, and moves nothing: other fields of a TIFF may point into it.
-// Raw pixels can start like a JPEG file by chance, but do not go on to a scan like one, and are left alone.
-func blankJPEG(data []byte) {
-	if !has(data, 0, "\xff\xd8\xff") {
-		return
-	}
-	const jfifSize, adobeSize = 12, 12
-	var notes [][]byte
-	rest := data[2:]
-	for len(rest) >= 4 && rest[0] == 0xff && rest[1] != markerScan {
-		if rest[1] == 0xff { // padding
-			rest = rest[1:]
-			continue
+// readTables keeps a segment that holds whole tables and nothing else.
+func (j *jpegFile) readTables(marker byte, body []byte) bool {
+	for rest := body; len(rest) > 0; {
+		class, place := rest[0]>>4, rest[0]&15
+		size := 1 + 64<<(class&1)
+		if marker == markerHuffman {
+			size = 1 + huffmanCounts
+			for _, count := range rest[1:min(size, len(rest))] {
+				size += int(count)
+			}
 		}
-		segment, ok := section(rest, 0, 2+uint64(binary.BigEndian.Uint16(rest[2:])))
-		if !ok || len(segment) < 4 {
-			return
+		if class > 1 || place > 3 || size > len(rest) {
+			return false
 		}
-		switch marker, body := rest[1], segment[4:]; {
-		case marker == markerJFIF && has(body, 0, "JFIF\x00"):
-			notes = append(notes, body[min(jfifSize, len(body)):])
-		case marker == markerAdobe && has(body, 0, "Adobe"):
-			notes = append(notes, body[min(adobeSize, len(body)):])
-		case marker >= markerJFIF:
-			notes = append(notes, body)
+		if marker == markerHuffman {
+			j.tables[class][place] = &huffman{counts: rest[1 : 1+huffmanCounts], symbols: rest[1+huffmanCounts : size]}
 		}
-		rest = rest[len(segment):]
+		rest = rest[size:]
 	}
-	if len(rest) >= 4 && rest[0] != 0xff {
-		return
-	}
-	for _, note := range notes {
-		clear(note)
-	}
-	// Whatever follows the picture's end goes too. Coded data never holds that marker.
-	if end := bytes.Index(rest, []byte{0xff, markerEnd}); end >= 0 && has(rest, 0, "\xff\xda") && nextMarker(rest[2:])+2 == end {
-		clear(rest[end+2:])
-	}
+	j.body = appendSegment(j.body, marker, body, nil)
+	return true
 }
 
-// nextMarker returns where the first marker that ends coded data starts, or len(data) if there is none.
-func nextMarker(data []byte) int {
-	for at := 0; ; at++ {
-		n := bytes.IndexByte(data[at:], 0xff)
-		at += n
-		if n < 0 || at+1 == len(data) {
-			return len(data)
-		}
-		if next := data[at+1]; next != 0 && next != 0xff && (next < markerRestart0 || next > markerRestart7) {
-			return at
+func (j *jpegFile) readFrame(marker byte, body []byte) bool {
+	if j.kind != 0 || len(body) < 6 || body[5] > 4 || len(body) != 6+3*int(body[5]) {
+		return false
+	}
+	height, width := int(binary.BigEndian.Uint16(body[1:])), int(binary.BigEndian.Uint16(body[3:]))
+	j.kind, j.pixels = marker, uint64(width)*uint64(height)
+	mostAcross, mostDown := 1, 1
+	for c := range slices.Chunk(body[6:], 3) {
+		j.components = append(j.components, &component{id: c[0], across: int(c[1] >> 4), down: int(c[1] & 15)})
+		mostAcross, mostDown = max(mostAcross, int(c[1]>>4)), max(mostDown, int(c[1]&15))
+	}
+	count := func(across, down int) int {
+		return ((width*across-1)/(8*mostAcross) + 1) * ((height*down-1)/(8*mostDown) + 1)
+	}
+	for _, c := range j.components {
+		c.blocks = count(c.across, c.down)
+	}
+	j.units = count(1, 1)
+	return j.pixels > 0 && (marker != markerProgressive || j.pixels <= maxProgressive) &&
+		!slices.ContainsFunc(j.components, func(c *component) bool { return c.across*c.down == 0 })
+}
+
+// readScanHeader returns a scan and its components, or none if the header does not fit the frame and the tables.
+func (j *jpegFile) readScanHeader(header []byte) (s scan, components []*component) {
+	if j.scans++; j.scans > maxScans || len(header) < 6 || len(header) != 4+2*int(header[0]) {
+		return s, nil
+	}
+	tail := header[len(header)-3:]
+	s, covered, isFinal := scan{kind: j.kind, last: 63}, band(0, 63), true
+	if j.kind == markerProgressive {
+		s.first, s.last, s.refines, isFinal = int(tail[0]), int(tail[1]), tail[2]>>4 != 0, tail[2]&15 == 0
+		covered = band(s.first, s.last)
+		if s.first > s.last || s.last > 63 || s.first == 0 && s.last > 0 || s.first > 0 && header[0] > 1 {
+			return s, nil
 		}
 	}
+	for named := range slices.Chunk(header[1:len(header)-3], 2) {
+		at := slices.IndexFunc(j.components, func(c *component) bool { return c.id == named[0] && !slices.Contains(components, c) })
+		if at < 0 {
+			return s, nil
+		}
+		c := j.components[at]
+		c.dc, c.ac = j.tables[0][named[1]>>4&3].indexed(), j.tables[1][named[1]&3].indexed()
+		// The first coefficient's scan takes a bit for each block, so a small file cannot ask for much memory here.
+		if c.dc == nil && s.first == 0 && !s.refines || c.ac == nil && s.last > 0 || s.first > 0 && c.seen&1 == 0 {
+			return s, nil
+		}
+		if s.first > 0 && c.nonzero == nil {
+			c.nonzero = make([]uint64, c.blocks)
+		}
+		if c.seen |= covered; isFinal {
+			c.final |= covered
+		}
+		components = append(components, c)
+	}
+	return s, components
+}
+
+// readScan keeps the bytes that a scan's blocks take, and returns what follows them.
+func (j *jpegFile) readScan(header, rest []byte) (_ []byte, ok bool) {
+	s, components := j.readScanHeader(header)
+	units := j.units
+	if len(components) == 1 {
+		units = components[0].blocks
+	}
+	for from, step := 0, cmp.Or(j.interval, units); from < units && components != nil; from += step {
+		if from > 0 {
+			if rest = rest[nextMarker(rest, true):]; len(rest) == 0 || !isRestart(rest[1]) {
+				return nil, false
+			}
+			j.body, rest = append(j.body, rest[:2]...), rest[2:]
+		}
+		size := s.interval(rest, components, from, min(from+step, units))
+		if size < 0 {
+			return nil, false
+		}
+		j.body, rest = append(j.body, rest[:size]...), rest[size:]
+	}
+	j.scansEnd = len(j.body)
+	// A broken copy can end in zeros, which would pass for more of the picture. A whole scan may end in one or two.
+	return rest, components != nil && (has(rest, 0, "\xff") || !bytes.HasSuffix(j.body, []byte{0, 0, 0}))
 }
 
 func appendSegment(dst []byte, marker byte, head, tail []byte) []byte {

@@ -18,7 +18,13 @@ func cleanMP3(data []byte) ([]byte, error) {
 	clean := make([]byte, 0, len(data))
 	var starts []int // of the frames in clean
 	// A frame that follows a frame or a tag is one. Among other bytes, only a row of frames is no accident.
-	for rest, expected := data, true; len(rest) > 0; {
+	rest, later := cutAPE(data)
+	for expected := true; len(rest)+len(later) > 0; {
+		if len(rest) == 0 {
+			rest, later = cutAPE(later)
+			expected = true
+			continue
+		}
 		if size := tagSize(rest); size > 0 {
 			rest, expected = rest[min(size, len(rest)):], true
 			continue
@@ -31,12 +37,13 @@ func cleanMP3(data []byte) ([]byte, error) {
 			rest, expected = rest[1:], false
 			continue
 		}
-		frame, tagAt := rest[:min(size, len(rest))], 0
-		// A recording may stop in the middle of a frame, and be tagged after that.
-		if MP3FrameSize(rest[len(frame):]) == 0 {
+		frame, tagAt, whole := rest[:min(size, len(rest))], 0, size <= len(rest)
+		// A recording may stop in the middle of a frame, and be tagged after that. So a frame is whole only if something known follows it.
+		if next := rest[len(frame):]; MP3FrameSize(next) == 0 {
 			tagAt = firstTag(frame)
+			whole = whole && tagAt == 0 && (len(next) == 0 || slices.ContainsFunc(tagMarks, func(mark string) bool { return has(next, 0, mark) }))
 		}
-		if len(frame) == size && tagAt == 0 {
+		if whole {
 			starts, clean = append(starts, len(clean)), append(clean, frame...)
 		}
 		rest, expected = rest[cmp.Or(tagAt, len(frame)):], true
@@ -126,12 +133,26 @@ func startsLate(data []byte) bool {
 	return tagSize(data) > 0
 }
 
+const apeMark, apeHeader, apeFlagsAt, apeIsHeader, apeHasHeader = "APETAGEX", 32, 23, 0x20, 0x80
+
+var tagMarks = []string{"TAG", "ID3", apeMark, "LYRICSBEGIN"}
+
+// cutAPE returns what stands before and after the first APE tag that has no header, and so gives its size only at its end.
+func cutAPE(data []byte) (before, after []byte) {
+	for at := 0; ; at++ {
+		n := bytes.Index(data[at:], []byte(apeMark))
+		if at += n; n < 0 || at+apeHeader > len(data) {
+			return data, nil
+		}
+		if end := int64(at + apeHeader); data[at+apeFlagsAt]&(apeIsHeader|apeHasHeader) == 0 {
+			return data[:min(max(end-int64(binary.LittleEndian.Uint32(data[at+12:])), 0), int64(at))], data[end:]
+		}
+	}
+}
+
 // tagSize returns the size that the ID3 or APE tag at the start of data claims, or 0. A tag that does not give its size at its start is passed over like any stray bytes.
 func tagSize(data []byte) int {
-	const (
-		id3v1, id3Header, id3HasFooter = 128, 10, 0x10
-		apeHeader, apeIsHeader         = 32, 0x20
-	)
+	const id3v1, id3Header, id3HasFooter = 128, 10, 0x10
 	var size uint64
 	switch {
 	case has(data, 0, "ID3") && len(data) >= id3Header && data[3] <= 4 && (data[6]|data[7]|data[8]|data[9]) < 0x80:
@@ -139,11 +160,8 @@ func tagSize(data []byte) int {
 		if data[5]&id3HasFooter != 0 {
 			size += id3Header
 		}
-	case has(data, 0, "APETAGEX") && len(data) >= apeHeader:
-		size = apeHeader
-		if data[23]&apeIsHeader != 0 {
-			size += uint64(binary.LittleEndian.Uint32(data[12:]))
-		}
+	case has(data, 0, apeMark) && len(data) >= apeHeader && data[apeFlagsAt]&apeIsHeader != 0:
+		size = apeHeader + uint64(binary.LittleEndian.Uint32(data[12:]))
 	case has(data, 0, "TAG") && (len(data) == id3v1 || len(data) > id3v1 && (isHeader(data[id3v1:]) || has(data, id3v1, "ID3"))):
 		size = id3v1
 	}
@@ -153,7 +171,7 @@ func tagSize(data []byte) int {
 // firstTag returns where the first mark of a tag stands in a frame, or 0 if none does.
 func firstTag(frame []byte) int {
 	first := 0
-	for _, mark := range []string{"TAG", "ID3", "APETAGEX", "LYRICSBEGIN"} {
+	for _, mark := range tagMarks {
 		if at := bytes.Index(frame, []byte(mark)); at > 0 && (first == 0 || at < first) {
 			first = at
 		}

@@ -2,13 +2,13 @@
 // the camera's serial number, thumbnails, attached video and whatever else a phone adds.
 //
 // It knows the formats that phones' cameras and screenshots use: JPEG (with Ultra HDR and motion photos), HEIF and AVIF,
-// PNG, WebP, GIF, BMP, and TIFF with DNG. Each is rebuilt from the parts that a decoder needs, so an unknown part never stays.
+// PNG, WebP, GIF, BMP, and TIFF. Each is rebuilt from the parts that a decoder needs, so an unknown part never stays.
+// So are the containers inside it, down to the coded pixels. A file whose picture's end cannot be shown is refused.
 // Pixels are neither decoded nor changed. Cleaning a clean photo changes nothing.
 package photo
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -23,7 +23,7 @@ type Photo struct {
 	Pixels uint64
 	// Animated says that a GIF or PNG has frames after its first, which most decoders do not read.
 	Animated bool
-	// Orientation is what a JPEG's, PNG's or WebP's EXIF says, which many decoders do not read.
+	// Orientation is what a JPEG's, PNG's or WebP's EXIF or XMP says, which many decoders do not read.
 	Orientation Orientation
 }
 
@@ -39,6 +39,7 @@ var ErrNotPhoto = errors.New("it is not a photo")
 var (
 	errDamaged  = errors.New("it is damaged or cut short")
 	errSequence = errors.New("an animated AVIF or HEIF cannot be sent, since it is stored as a video: send each frame as a photo")
+	errCoding   = errors.New("the photo is coded in a way whose metadata cannot be removed: save it as a usual JPEG or PNG")
 	errVideo    = errors.New("a video or recording cannot be sent, since its metadata cannot be removed")
 )
 
@@ -53,7 +54,7 @@ func Clean(data []byte) (Photo, error) {
 	case IsText(data):
 		return p, ErrNotPhoto
 	case has(data, 0, "\xff\xd8\xff"):
-		p, err = cleanJPEG(data)
+		p, err = cleanJPEG(data, [2][4]*huffman{})
 	case has(data, 0, pngSignature):
 		p, err = cleanPNG(data)
 	case has(data, 0, "RIFF") && has(data, 8, "WEBP"):
@@ -89,42 +90,4 @@ func section(data []byte, offset, size uint64) ([]byte, bool) {
 		return nil, false
 	}
 	return data[offset : offset+size], true
-}
-
-const (
-	exifPrefix     = "Exif\x00\x00"
-	tagOrientation = 274
-)
-
-// orientationIn returns what an EXIF block says.
-func orientationIn(exif []byte) Orientation {
-	file, first, ok := openTIFF(bytes.TrimPrefix(exif, []byte(exifPrefix)))
-	if !ok {
-		return Upright
-	}
-	entries, _ := file.directory(first)
-	for _, e := range entries {
-		if e.tag != tagOrientation {
-			continue
-		}
-		if turns := file.numbers(e); len(turns) == 1 && turns[0] > 1 && turns[0] <= 8 {
-			return Orientation(turns[0])
-		}
-	}
-	return Upright
-}
-
-// orient takes the photo's orientation from the first EXIF block that has one, and then returns a block that holds nothing else.
-// Otherwise it returns nil.
-func (p *Photo) orient(exif []byte) []byte {
-	if p.Orientation != Upright {
-		return nil
-	}
-	p.Orientation = orientationIn(exif)
-	if p.Orientation == Upright {
-		return nil
-	}
-	block := []byte("MM\x00*\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01")
-	block = binary.BigEndian.AppendUint16(block, uint16(p.Orientation))
-	return append(block, 0, 0, 0, 0, 0, 0)
 }

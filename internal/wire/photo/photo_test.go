@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+
+	"larchmere.example/blindlot/internal/testkit/phototest"
 )
 
 // Each tagged photo is 64 by 48, and is to be turned a quarter. exiftool gave it a position, and a serial number,
@@ -90,14 +92,6 @@ func TestOtherProgramsSeeTheSamePictureAndOnlyItsOrientation(t *testing.T) {
 	}
 }
 
-func TestAJPEGKeepsEveryByteOfItsScans(t *testing.T) {
-	const scan = "\xff\xda\x00\x02" + "a\xff\x00\xff\xd0\x80\xbf"
-	p, err := Clean([]byte("\xff\xd8" + scan + "\xff\xff\xfe\x00\x08SECRET" + scan + "\xff\xd9"))
-	if err != nil || string(p.Data) != "\xff\xd8"+scan+scan+"\xff\xd9" {
-		t.Errorf("got %q, %v", p.Data, err)
-	}
-}
-
 func TestWhatCannotBeCleanedIsRefused(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"a video":          []byte("\x00\x00\x00\x14ftypqt  \x00\x00\x00\x00qt  "),
@@ -116,6 +110,11 @@ func FuzzClean(f *testing.F) {
 	for extension := range tagged {
 		f.Add(load(f, extension))
 	}
+	for _, file := range jpegsOfEachKind(f) {
+		f.Add(file)
+	}
+	f.Add(jpegTIFF("", ""))
+	f.Add([]byte(phototest.JPEG("a")))
 	f.Add([]byte(bitmap))
 	f.Add([]byte(shortBitmap))
 	f.Add(oldJPEGScan("SECRET"))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 )
 
 var (
@@ -16,21 +17,45 @@ var (
 // It does not change data. The format is "wav" or "mp3".
 func CleanRecording(data []byte) (clean []byte, format string, err error) {
 	if has(data, 0, "RIFF") && has(data, 8, "WAVE") {
-		clean, err = cleanWAV(data)
-		return clean, "wav", err
+		return cleanWAV(data)
 	}
 	clean, err = cleanMP3(data)
 	return clean, "mp3", err
 }
 
+// formatSizes has the size of the "fmt " chunk for each codec whose data holds nothing but samples: PCM, Microsoft's ADPCM,
+// floating point, A-law, µ-law and IMA's ADPCM.
+var formatSizes = map[uint16]int{1: 16, 2: 50, 3: 18, 6: 18, 7: 18, 0x11: 20}
+
+// cleanFormat returns a "fmt " chunk's codec, and its fields without what follows them. It returns no fields for any other codec.
+func cleanFormat(body []byte) (codec uint16, clean []byte) {
+	const extensionAt, extensible, subformatAt, extensibleSize = 18, 0xfffe, 24, 40
+	body = append(bytes.Clone(body[:min(len(body), formatSizes[2])]), 0, 0)
+	codec = binary.LittleEndian.Uint16(body)
+	size := formatSizes[codec]
+	if codec == extensible && len(body) >= extensibleSize {
+		codec = binary.LittleEndian.Uint16(body[subformatAt:])
+		size = min(formatSizes[codec], 1) * extensibleSize
+	}
+	if clean = body[:min(size, len(body)-2)]; len(clean) >= extensionAt {
+		binary.LittleEndian.PutUint16(clean[extensionAt-2:], uint16(len(clean)-extensionAt))
+	}
+	return codec, clean
+}
+
 // cleanWAV keeps the format and the samples. Decoders read nothing after the samples, so the file ends there.
-func cleanWAV(data []byte) ([]byte, error) {
-	clean, described := append(make([]byte, 0, len(data)+1), data[:riffHead]...), false
+// A WAV that wraps an MP3 becomes that MP3.
+func cleanWAV(data []byte) (_ []byte, format string, _ error) {
+	const mpeg, layer3, factSize = 0x50, 0x55, 4
+	var codec uint16
+	var fields, fact []byte
 	at := riffHead
 	for name, body := range riffChunks(data[riffHead:]) {
 		at += chunkHead
-		if name == "fmt " || name == "fact" {
-			clean, described = appendRIFFChunk(clean, name, body), described || name == "fmt "
+		if name == "fmt " && codec == 0 {
+			codec, fields = cleanFormat(body)
+		} else if name == "fact" {
+			fact = appendRIFFChunk(nil, name, body[:min(len(body), factSize)])
 		}
 		if name != "data" {
 			at += len(body) + len(body)%2
@@ -42,34 +67,37 @@ func cleanWAV(data []byte) ([]byte, error) {
 		case uint64(len(body)) < uint64(binary.LittleEndian.Uint32(data[at-4:])):
 			body = beforeTags(body) // one that writes to a pipe claims a size that it will never reach
 		case !endsSamples(rest) && !endsSamples(rest[len(body)%2:]):
-			return nil, errWAV
+			return nil, "", errWAV
 		}
-		if !described || len(body) == 0 {
-			break
+		switch {
+		case codec == 0 || len(body) == 0:
+			return nil, "", errWAV
+		case codec == mpeg || codec == layer3:
+			frames, err := cleanMP3(body)
+			return frames, "mp3", err
+		case len(fields) == 0:
+			return nil, "", fmt.Errorf("the metadata of a WAV in codec %#x cannot be removed: save it as PCM", codec)
 		}
+		clean := append(appendRIFFChunk(bytes.Clone(data[:riffHead]), "fmt ", fields), fact...)
 		clean = appendRIFFChunk(clean, name, body)
 		binary.LittleEndian.PutUint32(clean[4:], uint32(len(clean)-chunkHead))
-		return clean, nil
+		return clean, "wav", nil
 	}
-	return nil, errWAV
+	return nil, "", errWAV
 }
 
-// beforeTags returns samples of unknown length without the tags that end their file.
+// beforeTags returns samples of unknown length without the chunks and tags that end their file.
 func beforeTags(samples []byte) []byte {
-	end := len(samples)
-	for _, mark := range []string{"LIST", "cue ", "id3 ", "ID3", "bext", "iXML", "_PMX", "APETAGEX", "TAG"} {
-		for from := 0; from < end; from++ {
-			found := bytes.Index(samples[from:end], []byte(mark))
-			if found < 0 {
-				break
-			}
-			from += found
-			if onlyTags(samples[from:]) {
-				end = from
-			}
+	for at := range samples {
+		if onlyTags(samples[at:]) {
+			samples = samples[:at]
+			break
 		}
 	}
-	return samples[:end]
+	if before, _ := cutAPE(samples); len(before) < len(samples) {
+		return beforeTags(before)
+	}
+	return samples
 }
 
 // onlyTags reports whether a few whole chunks and tags make up all of rest. Samples may spell a tag's mark by chance, but not its size too.
@@ -102,6 +130,6 @@ func endsSamples(rest []byte) bool {
 
 // isChunk reports whether data starts with a whole chunk that has a printable name.
 func isChunk(data []byte) bool {
-	return len(data) >= chunkHead && !bytes.ContainsFunc(data[:4], func(r rune) bool { return r < ' ' || r > '~' }) &&
-		uint64(binary.LittleEndian.Uint32(data[4:])) <= uint64(len(data)-chunkHead)
+	return len(data) >= chunkHead && uint64(binary.LittleEndian.Uint32(data[4:])) <= uint64(len(data)-chunkHead) &&
+		min(data[0], data[1], data[2], data[3]) >= ' ' && max(data[0], data[1], data[2], data[3]) <= '~'
 }

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-
-	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // frames returns so many MP3 frames of one sample rate and of random bit rates, whose sizes are worked out afresh here.
@@ -52,7 +50,7 @@ func aTag(random *rand.Rand, kind int) string {
 		"TAG" + strings.Repeat("SECRE", 25),
 		ape("\xa0") + body + ape("\x80"),
 		"LYRICSBEGINEAR00006SECRET000025LYRICS200",
-		"\x06\x00\x00\x00" + body + ape("\x00"),
+		body + ape("\x00"),
 	}[kind]
 }
 
@@ -69,7 +67,7 @@ func TestAnMP3KeepsAllItsFramesAndNothingElse(t *testing.T) {
 			file, want = append(file, sound...), append(want, sound...)
 			mixed = mixed || sound[1] != want[1]
 			if random.IntN(4) == 0 { // it stopped in the middle of a frame
-				file = append(append(file, frames(random, 1)[:50]...), aTag(random, random.IntN(5))...)
+				file = append(append(file, frames(random, 1)[:50]...), aTag(random, random.IntN(6))...)
 			}
 			for range random.IntN(3) {
 				file = append(file, aTag(random, random.IntN(6))...)
@@ -99,7 +97,7 @@ func TestTheCountOfAJoinedMP3CoversAllItsFrames(t *testing.T) {
 }
 
 // The two files differ only in their frames' index of the bit rate, where 0 stands for the free format.
-func TestKnownIssueAnMP3InFreeFormatIsRefused(t *testing.T) {
+func TestAnMP3InFreeFormatIsRefused(t *testing.T) {
 	clean := func(header string) error {
 		_, _, err := CleanRecording(bytes.Repeat(append([]byte(header), make([]byte, 417-len(header))...), 10))
 		return err
@@ -107,8 +105,9 @@ func TestKnownIssueAnMP3InFreeFormatIsRefused(t *testing.T) {
 	if err := clean("\xff\xfb\x90\x00"); err != nil {
 		t.Fatal(err)
 	}
-	err := clean("\xff\xfb\x00\x00")
-	known.Issue(t, err != nil, "got %v", err)
+	if clean("\xff\xfb\x00\x00") == nil {
+		t.Error("frames of unknown size passed")
+	}
 }
 
 func TestAWAVKeepsAllItsSoundOrIsRefused(t *testing.T) {
@@ -117,23 +116,56 @@ func TestAWAVKeepsAllItsSoundOrIsRefused(t *testing.T) {
 		samples            = "\x01\x80\x02\x80\x03\x80\x04\x80\x05\x80\x06\x80"
 	)
 	data := func(size int) string { return "data" + le32(size) + samples }
+	ape := aTag(rand.New(rand.NewPCG(1, 1)), 5)
 	whole := "RIFF" + le32(34) + "WAVE" + format + data(12)
 	for name, c := range map[string][2]string{
-		"tagged":                   {head + list + format + data(12) + list, whole},
-		"with an ID3 tag after it": {head + format + data(12) + "TAG" + strings.Repeat("SECRE", 25), whole},
-		"with no size":             {head + format + data(0), whole},
-		"with the largest size":    {head + format + data(1<<31-1), whole},
-		"with no size, and tags":   {head + format + data(0) + list + "id3 " + le32(6) + "SECRET", whole},
-		"written to a pipe":        {head + format + data(0x7fff0000) + list, whole},
-		"and tagged after that":    {head + format + data(0x7fff0000) + "TAG" + strings.Repeat("SECRE", 25), whole},
-		"with an earlier size":     {head + format + data(2), ""},
-		"two, joined":              {whole + whole, ""},
-		"with no samples":          {head + format + "data" + le32(0) + list, ""},
-		"another format":           {"\x00\x00\x00\x14ftypM4A SECRET", ""},
+		"tagged":                        {head + list + format + data(12) + list, whole},
+		"with an ID3 tag after it":      {head + format + data(12) + "TAG" + strings.Repeat("SECRE", 25), whole},
+		"with no size":                  {head + format + data(0), whole},
+		"with the largest size":         {head + format + data(1<<31-1), whole},
+		"with no size, and tags":        {head + format + data(0) + list + "id3 " + le32(6) + "SECRET", whole},
+		"written to a pipe":             {head + format + data(0x7fff0000) + list, whole},
+		"and tagged after that":         {head + format + data(0x7fff0000) + "TAG" + strings.Repeat("SECRE", 25), whole},
+		"and given a chunk of any name": {head + format + data(0x7fff0000) + "guan" + le32(6) + "SECRET", whole},
+		"or an APE tag with no header":  {head + format + data(0x7fff0000) + list + ape + "TAG" + strings.Repeat("SECRE", 25), whole},
+		"with an earlier size":          {head + format + data(2), ""},
+		"two, joined":                   {whole + whole, ""},
+		"with no samples":               {head + format + "data" + le32(0) + list, ""},
+		"another format":                {"\x00\x00\x00\x14ftypM4A SECRET", ""},
 	} {
 		if got, _, err := CleanRecording([]byte(c[0])); string(got) != c[1] || (err == nil) != (c[1] != "") {
 			t.Errorf("%s: got %q, %v", name, got, err)
 		}
+	}
+}
+
+func TestAWAVKeepsOnlyTheFieldsOfItsFormat(t *testing.T) {
+	wav := func(format, fact, data string) string {
+		file := appendRIFFChunk(appendRIFFChunk(appendRIFFChunk([]byte("WAVE"), "fmt ", []byte(format)), "fact", []byte(fact)), "data", []byte(data))
+		return string(appendRIFFChunk(nil, "RIFF", file))
+	}
+	const fields = "\x01\x00\x80\x3e\x00\x00\x00\x7d\x00\x00\x02\x00\x10\x00"
+	extension := "\x10\x00\x04\x00\x00\x00\x01\x00\x00\x00\x00\x00\x10\x00\x80\x00\x00\xaa\x00\x38\x9b\x71"
+	random := rand.New(rand.NewPCG(1, 1))
+	sound := string(frames(random, 5))
+	for name, c := range map[string][2]string{
+		"PCM":          {wav("\x01\x00"+fields+"\x06\x00SECRET", "1234SECRET", "ab"), wav("\x01\x00"+fields, "1234", "ab")},
+		"IMA's ADPCM":  {wav("\x11\x00"+fields+"\x08\x00ppSECRET", "1234", "ab"), wav("\x11\x00"+fields+"\x02\x00pp", "1234", "ab")},
+		"extensible":   {wav("\xfe\xff"+fields+"\x1c\x00"+extension+"SECRET", "1234", "ab"), wav("\xfe\xff"+fields+"\x16\x00"+extension, "1234", "ab")},
+		"a tagged MP3": {wav("\x55\x00"+fields, "1234", aTag(random, 0)+sound), sound},
+		"Vorbis":       {wav("\x6f\x67"+fields, "1234", "SECRET"), ""},
+	} {
+		if got, format, err := CleanRecording([]byte(c[0])); string(got) != c[1] || (err == nil) != (c[1] != "") || (format == "mp3") != (c[1] == sound) {
+			t.Errorf("%s: got %.80q as %q, %v", name, got, format, err)
+		}
+	}
+}
+
+func TestAFrameThatATagOfUnknownKindMayFillIsDropped(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	sound := frames(random, 5)
+	if got, _, err := CleanRecording([]byte(string(sound) + string(sound[:50]) + strings.Repeat("SECRET", 200))); err != nil || !bytes.Equal(got, sound) {
+		t.Errorf("got %d of %d bytes, %v", len(got), len(sound), err)
 	}
 }
 

@@ -1,13 +1,13 @@
 package photo
 
 import (
-	"cmp"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 )
 
-// A tiff is a TIFF or DNG file, or an EXIF block.
+// A tiff is a TIFF file, or an EXIF block.
 type tiff struct {
 	data  []byte
 	order binary.ByteOrder
@@ -30,26 +30,25 @@ const (
 	tagCompression                   = 259
 	tagStrips, tagStripSizes         = 273, 279
 	tagTiles, tagTileSizes           = 324, 325
-	tagSubdirectories                = 330
-	tagJPEG, tagJPEGSize             = 513, 514
-	tagQuantizers, tagDC, tagAC      = 519, 520, 521
+	tagSubdirectories, tagDNG        = 330, 50706
+	tagJPEGTables, tagXMP            = 347, 700
 	kindShort, kindLong, kindPointer = 3, 4, 13
 )
 
 // kindSizes holds the size of one value of each of TIFF's types.
 var kindSizes = [...]uint64{0, 1, 1, 2, 4, 8, 1, 1, 2, 4, 8, 4, 8, 4}
 
-// pictureTags are the fields of TIFF 6.0 and DNG 1.7 that say how to draw the picture.
+// pictureTags are the fields of TIFF 6.0 that say how to draw the picture.
 var pictureTags = []uint16{
 	254, 255, 256, 257, 258, 259, 262, 266, 273, 274, 277, 278, 279, 280, 281, 282, 283, 284, 292, 293, 296, 317, 320, 322, 323, 324, 325,
-	332, 334, 336, 338, 339, 340, 341, 347, 512, 513, 514, 515, 517, 518, 519, 520, 521,
-	529, 530, 531, 532, 33421, 33422,
-	50706, 50707, 50710, 50711, 50712, 50713, 50714, 50715, 50716, 50717, 50718, 50719, 50720, 50721, 50722, 50727, 50728, 50729,
-	50730, 50778, 50779, 50829, 50830, 50964, 50965, 51008, 51009, 51022,
+	332, 334, 336, 338, 339, 340, 341, 347, 529, 530, 531, 532,
 }
 
-// wholeDNGTags are those of them that DNG keeps in its first directory, whichever one has the main picture.
-var wholeDNGTags = []uint16{50706, 50707, 50721, 50722, 50727, 50728, 50729, 50730, 50778, 50779, 50964, 50965}
+// plainCodings are the compressions whose strips hold nothing but pixels: none, the faxes', LZW, Deflate, PackBits, LZMA and Zstandard.
+var plainCodings = []uint32{1, 2, 3, 4, 5, 8, 32773, 32946, 34925, 50000}
+
+// codingJPEG's strips are JPEG files. Those of TIFF 6.0's own JPEG, which point into one another, cannot be rebuilt.
+const codingJPEG = 7
 
 func openTIFF(data []byte) (file tiff, firstDirectory uint32, ok bool) {
 	switch {
@@ -113,8 +112,6 @@ func (t tiff) numbers(e entry) []uint32 {
 type page struct {
 	at      uint32
 	entries []entry
-	// inherited are those of the directory that lists this one as a part of itself.
-	inherited []entry
 }
 
 func (t tiff) field(entries []entry, tag uint16) []uint32 {
@@ -124,31 +121,30 @@ func (t tiff) field(entries []entry, tag uint16) []uint32 {
 	return nil
 }
 
-// pages returns every directory of the file, or nil if one is damaged.
-func (t tiff) pages(first uint32) []page {
-	pages := []page{{at: first}}
-	for i := 0; i < len(pages); i++ {
-		entries, next := t.directory(pages[i].at)
-		parts := t.field(entries, tagSubdirectories)
-		// Under any other compression, these two fields point to a thumbnail.
-		oldJPEG := slices.Equal(t.field(entries, tagCompression), []uint32{6})
-		entries = slices.DeleteFunc(entries, func(e entry) bool {
-			return !slices.Contains(pictureTags, e.tag) || !oldJPEG && (e.tag == tagJPEG || e.tag == tagJPEGSize)
+// pages returns the file's row of directories.
+func (t tiff) pages(first uint32) (pages []page, _ error) {
+	for at := first; at != 0 || len(pages) == 0; {
+		entries, next := t.directory(at)
+		var turns orientations
+		if i := slices.IndexFunc(entries, func(e entry) bool { return e.tag == tagXMP }); i >= 0 && t.field(entries, tagOrientation) == nil {
+			turns.readXMP(entries[i].value)
+		}
+		// A camera's raw file has a thumbnail here, and the sensor's values in a directory below.
+		isRaw := slices.ContainsFunc(entries, func(e entry) bool {
+			return e.tag == tagDNG || e.tag == tagSubdirectories && t.isExtra(page{at, entries})
 		})
-		if len(entries) == 0 || len(entries) > len(pictureTags) || len(pages)+len(parts) > maxDirectories {
-			return nil
+		entries = slices.DeleteFunc(entries, func(e entry) bool { return !slices.Contains(pictureTags, e.tag) })
+		switch {
+		case isRaw:
+			return nil, errCoding
+		case turns.xmp > 1:
+			return nil, errors.New("the TIFF's orientation is only in its XMP, which must be removed: store the photo upright")
+		case len(entries) == 0 || len(entries) > len(pictureTags) || len(pages) == maxDirectories:
+			return nil, errDamaged
 		}
-		pages[i].entries = entries
-		// A DNG's first directory is a thumbnail, but holds the orientation and the colours of the picture below it.
-		shared := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return e.tag != tagOrientation && !slices.Contains(wholeDNGTags, e.tag) })
-		for _, at := range parts {
-			pages = append(pages, page{at: at, inherited: shared})
-		}
-		if next != 0 {
-			pages = append(pages, page{at: next})
-		}
+		pages, at = append(pages, page{at, entries}), next
 	}
-	return pages
+	return pages, nil
 }
 
 // isExtra reports whether a directory holds a thumbnail, a preview, a depth map or the like, and not a page or its transparency.
@@ -160,10 +156,10 @@ func (t tiff) isExtra(p page) bool {
 
 // cleanTIFF copies the pages' fields and pixels into a blank file, each to the offset that it had, and links the pages in one row.
 func cleanTIFF(data []byte) (Photo, error) {
-	file, first, ok := openTIFF(data)
-	all := file.pages(first)
-	if !ok || all == nil {
-		return Photo{}, errDamaged
+	file, first, _ := openTIFF(data) // A file that is too short has no directory.
+	all, err := file.pages(first)
+	if err != nil {
+		return Photo{}, err
 	}
 	pages := slices.DeleteFunc(slices.Clone(all), file.isExtra)
 	if len(pages) == 0 { // the sender has chosen a preview
@@ -173,30 +169,30 @@ func cleanTIFF(data []byte) (Photo, error) {
 	out := newBlank(data)
 	out.keep(0, 4)
 	link, pictured := uint32(4), false
-	for i, page := range pages {
+	for _, page := range pages {
 		entries, at := page.entries, page.at
-		if i == 0 && len(page.inherited) > 0 {
-			entries = slices.Concat(entries, page.inherited)
-			slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.tag, b.tag) })
-			entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.tag == b.tag })
-			at = uint32(len(data) + len(data)%2) // its table has grown, so it goes to the end
-			out.data = append(out.data, make([]byte, len(data)%2+2+len(entries)*entrySize+4)...)
-		}
 		file.order.PutUint32(out.data[link:], at)
 		file.order.PutUint16(out.data[at:], uint16(len(entries)))
 		link = at + 2
 		numbers := map[uint16][]uint32{}
+		var shared jpegFile
 		for _, e := range entries {
 			link += uint32(copy(out.data[link:], e.raw))
 			if e.offset != 0 && !out.keep(uint64(e.offset), uint64(len(e.value))) {
 				return p, errDamaged
 			}
 			numbers[e.tag] = file.numbers(e)
+			if e.tag == tagJPEGTables && e.offset != 0 {
+				if shared.read(e.value) != nil {
+					return p, errDamaged
+				}
+				out.replace(e.offset, len(e.value), slices.Concat([]byte{0xff, markerStart}, shared.body, []byte{0xff, markerEnd}))
+			}
 		}
-		pieces := slices.Concat(numbers[tagStrips], numbers[tagTiles], numbers[tagJPEG])
-		sizes := slices.Concat(numbers[tagStripSizes], numbers[tagTileSizes], numbers[tagJPEGSize])
-		if !keepPixels(out, pieces, sizes) || !keepTables(out, numbers) {
-			return p, errDamaged
+		pieces := slices.Concat(numbers[tagStrips], numbers[tagTiles])
+		sizes := slices.Concat(numbers[tagStripSizes], numbers[tagTileSizes])
+		if err := keepPixels(out, pieces, sizes, append(numbers[tagCompression], 1)[0], shared.tables); err != nil {
+			return p, err
 		}
 		pictured = pictured || len(pieces) > 0
 		if width, height := numbers[tagWidth], numbers[tagHeight]; len(width) == 1 && len(height) == 1 {
@@ -210,41 +206,27 @@ func cleanTIFF(data []byte) (Photo, error) {
 	return p, nil
 }
 
-// keepPixels copies strips, tiles and the head of an old-style JPEG. Any of them may be a JPEG file, with metadata of its own.
-func keepPixels(out *blank, offsets, sizes []uint32) bool {
+// keepPixels copies strips or tiles. Any of them may be a JPEG file, with metadata of its own.
+func keepPixels(out *blank, offsets, sizes []uint32, coding uint32, tables [2][4]*huffman) error {
 	if len(offsets) != len(sizes) {
-		return false
+		return errDamaged
 	}
 	for i, offset := range offsets {
-		if sizes[i] == 0 && offset != 0 || !out.keep(uint64(offset), uint64(sizes[i])) {
-			return false
+		switch {
+		case sizes[i] == 0 && offset != 0 || !out.keep(uint64(offset), uint64(sizes[i])):
+			return errDamaged
+		case sizes[i] == 0 || slices.Contains(plainCodings, coding):
+		case coding == codingJPEG:
+			strip, err := cleanJPEG(out.from[offset:][:sizes[i]], tables)
+			if err != nil {
+				return err
+			}
+			out.replace(offset, int(sizes[i]), strip.Data)
+		default:
+			return errCoding
 		}
 	}
-	for i, offset := range offsets {
-		blankJPEG(out.data[offset:][:sizes[i]])
-	}
-	return true
-}
-
-// keepTables copies the tables of TIFF 6.0's own JPEG compression, which lie outside the strips.
-func keepTables(out *blank, numbers map[uint16][]uint32) bool {
-	const quantizerSize, countsSize = 64, 16
-	for _, offset := range numbers[tagQuantizers] {
-		if !out.keep(uint64(offset), quantizerSize) {
-			return false
-		}
-	}
-	for _, offset := range slices.Concat(numbers[tagDC], numbers[tagAC]) {
-		counts, _ := section(out.from, uint64(offset), countsSize)
-		size := uint64(countsSize)
-		for _, codes := range counts {
-			size += uint64(codes)
-		}
-		if !out.keep(uint64(offset), size) {
-			return false
-		}
-	}
-	return true
+	return nil
 }
 
 // A blank is a file of zeros that is filled with chosen parts of another. It suits formats that hold offsets, since nothing moves.
@@ -267,4 +249,10 @@ func (b *blank) keep(offset, size uint64) bool {
 	b.left -= size
 	copy(b.data[offset:], part)
 	return true
+}
+
+// replace overwrites a part that was kept with a clean form of it, and zeros.
+func (b *blank) replace(offset uint32, size int, clean []byte) {
+	part := b.data[offset:][:size]
+	clear(part[copy(part, clean):])
 }

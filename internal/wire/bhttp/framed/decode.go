@@ -19,7 +19,7 @@ const (
 
 var errTruncated = malformed("the message was cut short")
 
-// A Decoder is a stream.Codec from a message to its content.
+// A Decoder is a stream.Codec from a message to its content. The zero value decodes a request.
 type Decoder struct {
 	// Request or Response holds the head once HasHead reports true.
 	Request  Request
@@ -32,9 +32,6 @@ type Decoder struct {
 	length        varint.Scanner
 	left          uint64
 }
-
-// NewRequestDecoder returns a Decoder of one request.
-func NewRequestDecoder() *Decoder { return &Decoder{} }
 
 // NewResponseDecoder returns a Decoder of one response.
 func NewResponseDecoder() *Decoder { return &Decoder{isResponse: true} }
