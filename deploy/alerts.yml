@@ -193,7 +193,7 @@ groups:
       - alert: LedgerBreak
         expr: "max(blindlot_controller_ledger_breaks) > (max(max_over_time(blindlot_controller_ledger_breaks[5m] offset 1h)) or vector(0))"
         labels: {severity: page}
-        annotations: {summary: "In the last hour a shard lost its spends or stayed stopped, and the token key gave way."}
+        annotations: {summary: "In the last hour a shard lost its spends or stayed stopped, so phones lost their tokens."}
       - alert: StandInKey
         expr: "max(blindlot_controller_stand_in_seconds) > 0"
         labels: {severity: page}

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -51,6 +52,9 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 			var o overview
 			eventually(t, func() error {
 				o = s.status()
+				if o.Fleet.Ledger == nil || slices.ContainsFunc(o.Fleet.Ledger.Shards, func(s api.ShardStatus) bool { return s.Origin != lives.Sealed.String() || s.Voters < 3 }) {
+					return fmt.Errorf("up has not yet taken the ledger out of life 0: %+v", o.Fleet.Ledger)
+				}
 				// Each token is on at least two replicas.
 				return unless(o.Approval != nil && o.spends() >= 2*c.spends, "approval %v, and %d spends", o.Approval, o.spends())
 			})

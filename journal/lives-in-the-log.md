@@ -40,6 +40,7 @@ The controller keeps the phones' debt itself, and obeys it for ordinary rotation
 One manifest names the key, maps its epoch and gives that epoch to each shard that votes, so a break costs two entries: the founding, and then the key.
 
 The old key stays accepted unless half or more of some region's shards are lost to it. A phone that holds only worthless tokens would otherwise try up to four for one question.
+At first that was decided only when a break changed the key. But after a power cut of over a day the overdue rotation comes first, and the break then needs no key: six phones of six each tried four tokens, and issuers added no quota. It is now decided at every step.
 
 ## Mapping a stopped shard away
 

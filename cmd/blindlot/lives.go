@@ -60,7 +60,7 @@ func printLives(w io.Writer, s *api.LedgerStatus) {
 		fmt.Fprintln(w)
 	}
 	if s.Breaks > 0 {
-		fmt.Fprintf(w, "  Token keys that gave way today to a shard that broke or stayed stopped: %d\n", s.Breaks)
+		fmt.Fprintf(w, "  Times today that phones lost their tokens to a shard that broke or stayed stopped: %d\n", s.Breaks)
 	}
 	if !s.StandInUntil.IsZero() {
 		fmt.Fprintf(w, "  The token key is a stand-in. Apps of earlier releases get it at %s\n", date(s.StandInUntil))

@@ -140,6 +140,11 @@ func (l *leader) stepLives(m *manifest.Manifest) {
 		if next.Number != life.Number {
 			l.env.Log.Info("a ledger shard begins a life", "shard", shard, "life", next.Number, "origin", next.Origin, "first_epoch", next.First)
 		}
+		// If the key changed while the shard was away, its break needs no further key, and still costs phones their earlier tokens.
+		today, lostEarlier := dayOf(l.witnessed()), next.Origin == lives.Broken && next.First > life.First && next.First <= m.Token.Epoch
+		if lostEarlier && uses(homes.Epochs(m), shard) && record.BreaksOn(today) == 0 {
+			record.CountBreak(today)
+		}
 		if next != life {
 			record.Put(next)
 		}

@@ -62,15 +62,13 @@ type verdict struct {
 	needsKey bool
 	// leftOut has the shards that an epoch which began now would not get.
 	leftOut []uint16
-	// mostlyLost has the open token epochs of which half or more of some home's shards are broken or left out.
-	mostlyLost []uint32
 }
 
 // judgeShards gives the verdict on the shards, and keeps the time for which each has been stopped.
 func (l *leader) judgeShards(m *manifest.Manifest) (v verdict) {
 	w, p, now := &l.shards, l.policy(), time.Now()
-	record, open := lives.In(m), homes.Epochs(m)
-	inUse, _ := homes.Find(open, manifest.Tokens, m.Token.Epoch)
+	record := lives.In(m)
+	inUse, _ := homes.Find(homes.Epochs(m), manifest.Tokens, m.Token.Epoch)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 
@@ -106,19 +104,19 @@ func (l *leader) judgeShards(m *manifest.Manifest) (v verdict) {
 		}
 	}
 	w.stopped = stopped
-
-	for _, e := range open {
-		mostlyLost := func(home homes.Home) bool {
-			kept := slices.DeleteFunc(slices.Clone(home.Shards), func(shard uint16) bool {
-				return record.Of(m, shard).First > e.Number || slices.Contains(v.leftOut, shard)
-			})
-			return 2*len(kept) <= len(home.Shards)
-		}
-		if e.Kind == manifest.Tokens && slices.ContainsFunc(e.Homes, mostlyLost) {
-			v.mostlyLost = append(v.mostlyLost, e.Number)
-		}
-	}
 	return v
+}
+
+// mostlyLost reports whether half or more of some home's shards in a token epoch have broken since, or are among those left out.
+func mostlyLost(m *manifest.Manifest, epoch uint32, leftOut []uint16) bool {
+	record := lives.In(m)
+	e, _ := homes.Find(homes.Epochs(m), manifest.Tokens, epoch)
+	return slices.ContainsFunc(e.Homes, func(home homes.Home) bool {
+		kept := slices.DeleteFunc(slices.Clone(home.Shards), func(shard uint16) bool {
+			return record.Of(m, shard).First > epoch || slices.Contains(leftOut, shard)
+		})
+		return 2*len(kept) <= len(home.Shards)
+	})
 }
 
 func (l *leader) describeLedger() *api.LedgerStatus {
@@ -169,7 +167,7 @@ func (c *controller) registerLedgerMetrics() {
 			return n
 		})
 	}
-	gauge("ledger_breaks", "Token keys that gave way today because a shard broke or stayed stopped.", func(s *api.LedgerStatus) int { return s.Breaks })
+	gauge("ledger_breaks", "How often phones lost their tokens today because a shard broke or stayed stopped.", func(s *api.LedgerStatus) int { return s.Breaks })
 	gauge("token_key_stuck", "1 while a shard refuses the token key in use, and the next cannot take over.", func(s *api.LedgerStatus) int { return min(len(s.KeyWaits), 1) })
 	gauge("stand_in_seconds", "For how much longer a stand-in keeps phones of earlier releases from the token key in use, or 0.", func(s *api.LedgerStatus) int {
 		if s.StandInUntil.IsZero() {

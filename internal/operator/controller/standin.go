@@ -26,16 +26,18 @@ func (l *leader) answerBreak(d *draft, s *succession, shards verdict) {
 		} else {
 			s.nameStandIn(successor, d)
 		}
-		countBreak(d.manifest, dayOf(l.witnessed()))
+		record := lives.In(d.manifest)
+		record.CountBreak(dayOf(l.witnessed()))
+		lives.Set(d.manifest, record)
 		l.env.Log.Warn("a ledger shard has broken or stays stopped, so the next token key comes into use", "epoch", s.inUse.Epoch, "stand_in", s.standIn)
 	case s.standIn && promiseOver && !s.retiring:
 		// Phones that know no stand-ins get the key now. The others pay with it already, so the debt stays.
 		s.previous, s.standIn = s.previous[len(s.previous)-1:], false
 		s.inUse.NotBefore, s.inUse.KeepUntil = promise(d.now, d.root)
 	default:
-		return
+		shards.leftOut = nil // such a shard may be back in a moment, and no key changes for it now
 	}
-	if !s.standIn && slices.Contains(shards.mostlyLost, s.previous[0].Epoch) {
+	if !s.standIn && len(s.previous) > 0 && mostlyLost(d.manifest, s.previous[0].Epoch, shards.leftOut) {
 		s.previous = nil // so that phones do not try one worthless token after another
 	}
 }
@@ -62,12 +64,4 @@ func (s *succession) nameStandIn(key keys.Public, d *draft) {
 	s.charge(d.now, d.root)
 	s.standIn, s.retiring = true, false
 	s.inUse = manifest.TokenKey{Epoch: key.Epoch, Key: key.Key, NotBefore: d.now.Truncate(time.Second), KeepUntil: s.inUse.KeepUntil}
-}
-
-// countBreak tells issuers that phones have lost their tokens once more on a day.
-func countBreak(m *manifest.Manifest, day uint32) {
-	record := lives.In(m)
-	count := uint8(min(record.BreaksOn(day)+1, 255))
-	record.Breaks = append(slices.DeleteFunc(record.Breaks, func(b lives.Breaks) bool { return b.Day == day }), lives.Breaks{Day: day, Count: count})
-	lives.Set(m, record)
 }

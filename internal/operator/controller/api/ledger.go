@@ -13,7 +13,7 @@ type LedgerStatus struct {
 	Shards []ShardStatus `json:"shards"`
 	// StandInUntil is when the token key in use, which is a stand-in, is to reach phones that know none.
 	StandInUntil time.Time `json:"stand_in_until,omitzero"`
-	// Breaks counts the token keys that gave way today because a shard broke or stayed stopped.
+	// Breaks counts how often phones lost their tokens today because a shard broke or stayed stopped.
 	Breaks int `json:"breaks"`
 	// KeyWaits says why the token key cannot give way now, though a shard refuses its tokens.
 	KeyWaits string `json:"key_waits,omitempty"`

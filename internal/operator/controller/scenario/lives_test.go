@@ -2,6 +2,7 @@ package scenario_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -96,6 +97,35 @@ func TestEachOfThreeBreaksInAKeysFirstHourCostsTenSeconds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The key that was due in the outage comes before the break is known, so it is the earlier one whose tokens are lost.
+func TestPhonesAreAnsweredAfterAPowerCutThatOutlastsTheirKey(t *testing.T) {
+	fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
+		var phones []*fleet.Phone
+		for range 6 {
+			phones = append(phones, f.NewPhone(fleet.PhoneOptions{}))
+			phones[len(phones)-1].MustAsk()
+		}
+		each(f.Machines(), (*fleet.Machine).PowerOff)
+		time.Sleep(25 * time.Hour)
+		each(slices.DeleteFunc(f.Machines(), func(m *fleet.Machine) bool { return m.Role == mtls.Ledger }), (*fleet.Machine).Start)
+		f.Must(fleet.Await(time.Minute, func() error {
+			if f.Status().TokenEpoch == 1 {
+				return errors.New("the key has not rotated")
+			}
+			return nil
+		}))
+		each(f.Machines(), (*fleet.Machine).Start)
+		f.AwaitHealthy(time.Minute)
+		time.Sleep(10 * time.Second)
+		for _, phone := range phones {
+			if answer := phone.MustAsk(); answer.Attempts > 1 {
+				t.Errorf("%s tried %d tokens", phone.Name, answer.Attempts)
+			}
+		}
+		wantKeys(f, 2, 1)
+	})
 }
 
 func TestAShardThatStaysStoppedCostsTwentySeconds(t *testing.T) {

@@ -7,6 +7,7 @@ package lives
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -86,7 +87,7 @@ type Record struct {
 	Breaks []Breaks
 }
 
-// Breaks counts the token keys that gave way on one day because a shard broke or stayed stopped.
+// Breaks counts how often phones lost their tokens on one day because a shard broke or stayed stopped.
 type Breaks struct {
 	// Day is a quota epoch.
 	Day   uint32
@@ -99,6 +100,12 @@ func (r Record) BreaksOn(day uint32) int {
 		return int(r.Breaks[i].Count)
 	}
 	return 0
+}
+
+// CountBreak adds one to the count for a quota epoch.
+func (r *Record) CountBreak(day uint32) {
+	count := uint8(min(r.BreaksOn(day)+1, math.MaxUint8))
+	r.Breaks = append(slices.DeleteFunc(r.Breaks, func(b Breaks) bool { return b.Day == day }), Breaks{day, count})
 }
 
 // Of returns the life that m gives a shard.
