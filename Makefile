@@ -72,7 +72,7 @@ model:
 	go run ./scripts/demo --fetch
 
 # The quick gate. It leaves out the race detector, the packages that take a minute or more even with -short, and most of the simulation.
-SLOW = e2e $(ALONE) $(SIMULATED) internal/operator/controller/plan deploy mobile
+SLOW = e2e $(ALONE) $(SIMULATED) internal/operator/controller/plan internal/testkit/world deploy mobile
 check: lint
 	go test -short -p 8 $$(go list ./... | grep -v -e /e2e/ $(SLOW:%=-e blindlot/%$$))
 	go test ./internal/testkit/fleet -run 'AZonesServers|APowerLoss|IsRestored|EachRegion'
