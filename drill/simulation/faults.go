@@ -144,7 +144,7 @@ func (r *run) inflict(step Step) {
 	s := r.claim(step, step.On)
 	defer r.release(s)
 	if step.Do == cutPhones {
-		r.Note("the phones lose their link for %v", step.For)
+		r.Note("the phones lose their link for %v", time.Duration(step.For))
 		for _, u := range r.users {
 			defer r.Net.Isolate(u.Name)()
 		}

@@ -23,6 +23,9 @@ const (
 	holdSeatOut Action = "hold a seat out"
 	replace     Action = "replace"
 	restoreLog  Action = "restore the log"
+
+	rotateTokenKey   Action = "rotate the token key"
+	replaceStolenKey Action = "replace a stolen key"
 )
 
 // An order is something that the operator does. It gives one at a time, and insists until each has been taken or refused.
@@ -36,10 +39,10 @@ var orders = map[Action]order{
 	rollOut:                  {routine: true, give: (*operator).rollOut},
 	rollBack:                 {routine: true, give: (*operator).rollBack},
 	holdSeatOut:              {routine: true, give: seatOrder(api.Out, api.HeldOut)},
-	"rotate the token key":   {routine: true, give: rotation(api.TokenKey, false)},
+	rotateTokenKey:           {routine: true, give: rotation(api.TokenKey, false)},
 	"rotate the gateway key": {routine: true, give: rotation(api.GatewayKey, false)},
 	"publish a trust root":   {routine: true, give: (*operator).publishRoot},
-	"replace a stolen key":   {give: rotation(api.TokenKey, true)},
+	replaceStolenKey:         {give: rotation(api.TokenKey, true)},
 	revoke:                   {give: (*operator).revoke},
 	retireSeat:               {give: seatOrder(api.Retire, api.Retired)},
 	replace:                  {give: (*operator).replace},

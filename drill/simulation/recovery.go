@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -16,9 +17,30 @@ import (
 // From then a phone has returnTime to be answered, which covers the spacing of draws after a steering alarm.
 const recoveryTime, returnTime = 10 * time.Minute, 2 * time.Minute
 
+// keyPromise is the longest that phones hold the operator to a key.
+const keyPromise = 72 * time.Minute
+
+// recoveryLimit adds keyPromise where docs/operations/keys.md says that the fleet may have to wait for it: after most of a role's
+// machines have lost their keys, and after a fourth change of the token key, which any fault of the ledger may cause.
+func (r *run) recoveryLimit() time.Duration {
+	var issuers, gateways, changes int
+	for _, s := range r.played() {
+		if faults[s.Do].losesDisk || s.Do == replace {
+			issuers, gateways = issuers+s.count(mtls.Issuer), gateways+s.count(mtls.Gateway)
+		}
+		if s.count(mtls.Ledger) > 0 || s.Do == rotateTokenKey || s.Do == replaceStolenKey {
+			changes++
+		}
+	}
+	if issuers > 1 || gateways > 1 || changes > 3 {
+		return recoveryTime + keyPromise
+	}
+	return recoveryTime
+}
+
 // awaitRecovery ends the run unless the fleet comes to rest by itself, with every order in force that it acknowledged.
 func (o *operator) awaitRecovery() {
-	o.Must(fleet.Await(recoveryTime, func() error {
+	o.Must(fleet.Await(o.recoveryLimit(), func() error {
 		status, err := o.Operator.Status(o.Desk(fleet.OrderLimit))
 		if err == nil {
 			err = o.obeyed(status)

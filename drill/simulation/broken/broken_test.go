@@ -40,6 +40,10 @@ var bugs = []struct {
 		Name: "full-disk-halts-rollout", File: "operator/controller/plan/trial.go",
 		Sound: "launched(i int) bool { return", Broken: "launched(i int) bool { return true ||",
 	}, `pool \d should run .* Failed:\[\d`},
+	{overlay.Patch{
+		Name: "two-ledger-disks-rolled-back", File: "operator/controller/founding/founding.go",
+		Sound: "if origin != lives.Sealed {", Broken: "if origin == lives.New {",
+	}, "P3_tokens_accepted_twice"},
 }
 
 // With -short it only checks that each bug still fits the code.
