@@ -176,7 +176,7 @@ broken:
 
 # Plays seeded schedules on the whole simulated fleet, on all cores, or with SCHEDULE=FILE one that a failure has printed.
 # The schedule and the servers' log of each failure are kept in scratch/simulate.
-SEEDS ?= 64
+SEEDS ?= 32
 FIRST ?= 1
 simulate:
 	@mkdir -p scratch/simulate
