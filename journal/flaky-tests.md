@@ -75,4 +75,4 @@ A commit that had passed CI twice then failed in an incident's test. That was [a
   It now waits until the killed platform's seat is the only one out. The monitor must still raise no alert.
 - That was not all: it then failed 1 run of 32, and 2 of 110 that were cut short after the second platform. There a sound seat went out for two seconds beside the killed one, a second or two after the new trust root.
   The test had just restarted every log replica. A platform can take over 2 s to find the new leader, and a new root takes out the seat of one that is silent, as the manual says. The test now waits until every platform is heard. The short form then passed 140 runs, two at once on each pair of cores, and in ten of them that wait met a silent platform.
-  An independent reading, by a model, found the test wrong and the new form as strict. It also found the same race after the second new root, where the test restarts the log again. The test now first waits out the 30 s in which that rule holds. It no longer plays a new root beside a change of leader.
+  An independent reading, by a model, found the test wrong and the new form as strict. It also found the same race after the second new root, where the test restarts the log again. The test now first waits out the 30 s in which that rule holds. [The simulated fleet](whole-fleet-simulation.md#a-new-root-beside-a-change-of-leader) plays a new root beside a change of leader.
