@@ -156,11 +156,11 @@ func TokenFault(err error) question.Fault {
 	case isPublic && (public.Code == Unauthorized || public.Code == QuotaExceeded):
 		return Final(public)
 	case isPublic && public.Code != Offline:
-		return question.Fault{Cause: question.Path, Err: public, Lasting: public.Code.Refusal()}
+		return question.Fault{Cause: question.Path, Err: public, Lasting: public.Code.Refusal(), Expired: errors.Is(err, problem.StaleKey)}
 	default:
 		// A relay has answered, so the phone is not known to be offline.
 		f := PathFault(veiled{"no issuer gave tokens", causeOf(err)})
-		f.Unreached = isPublic
+		f.Unreached, f.Expired = isPublic, errors.Is(err, problem.StaleKey)
 		return f
 	}
 }

@@ -68,7 +68,7 @@ func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
 		return
 	}
 	// Only the relays can show whether it is the issuers or the phone that is cut off.
-	m.wantView = m.wantView || fault.Unreached
+	m.wantView = m.wantView || fault.Unreached || fault.Expired
 	// Several issuers have failed already, so this is no first failure.
 	m.backOff.failures = max(m.backOff.failures, quickTries)
 	m.backOff.overloads++

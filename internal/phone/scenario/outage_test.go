@@ -194,3 +194,24 @@ func TestIssuersThatReturnJustBeforeTheDeadlineAreNotCalledOffline(t *testing.T)
 		}
 	})
 }
+
+// Two shards that break a moment apart end a stand-in within the life of a phone's view.
+func TestAnIssuerThatNoLongerHasTheKeyMakesThePhoneFetchAView(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.answer("first")
+		p.change(func(st *device.State) { st.Wallet.Tokens = nil })
+		var viewed atomic.Bool
+		p.intercept(func(req *http.Request) (*http.Response, error) {
+			if req.Method == http.MethodGet {
+				viewed.Store(true)
+			} else if !viewed.Load() {
+				return fabrictest.Problem(problem.StaleKey), nil
+			}
+			return nil, nil
+		})
+		began := time.Now()
+		if p.answer("second"); time.Since(began) > 3*time.Second {
+			t.Errorf("it took %s", time.Since(began))
+		}
+	})
+}
