@@ -16,6 +16,9 @@ import (
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/phone/wallet"
+	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -114,7 +117,16 @@ func (s *session) mayBuyTokens(ctx context.Context) bool {
 		return !s.over.Load()
 	}
 	st, err := device.Read(ctx, &s.phone.storage)
-	return err == nil && len(st.Wallet.Tokens) == 0
+	if err != nil {
+		return false
+	}
+	// A token that was lent under another key than that of the phone's view is of no use to it.
+	if memory, err := view.ParseMemory(st.Trust.Memory); err == nil {
+		if last, err := memory.Recall(s.g.Root); err == nil {
+			return wallet.Usable(&st.Wallet, last.Manifest(), pool.Tag{}) == 0
+		}
+	}
+	return len(st.Wallet.Tokens) == 0
 }
 
 var errOff = &net.OpError{Op: "dial", Net: "link", Err: errors.New("the simulated phone has been put away")}
