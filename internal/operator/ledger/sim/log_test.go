@@ -109,7 +109,7 @@ func (w *world) restoreLog() {
 	w.log.entries, w.log.rule = w.log.entries[:w.log.cosigned], founding.Shard{}
 }
 
-func (p *process) reachesLog() bool { return !p.log.down && !p.cutFromLog }
+func (p *process) reachesLog() bool { return !p.log.down && !p.cutFromLog && !p.deaf }
 
 // follow fetches the latest manifest over and over. In rough weather the process also meets old ones.
 func (p *process) follow() {

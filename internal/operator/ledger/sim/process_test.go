@@ -33,7 +33,9 @@ type process struct {
 	replica *core.Replica
 	journal *journal.Journal
 	// side is the part of the network that it is in. Processes of two sides cannot reach each other, but spenders reach all.
-	side        int
+	side int
+	// deaf says that it cannot reach the log, whatever the place's other processes can.
+	deaf        bool
 	ended       bool
 	pausedUntil time.Duration
 	// slowUntil is when the disk next finishes a write.

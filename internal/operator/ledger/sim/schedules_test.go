@@ -100,7 +100,7 @@ func (w *world) calm() {
 	for _, at := range w.places {
 		at.cut, at.cutFromLog = 0, false
 		for _, p := range w.in(at) {
-			if p.side, p.pausedUntil, p.slowUntil, p.writeTime, p.own.fuse = 0, 0, 0, 5*ms, 0; p.own != at.disk || !slices.Contains(kept, at) {
+			if p.side, p.pausedUntil, p.slowUntil, p.writeTime, p.own.fuse, p.deaf = 0, 0, 0, 5*ms, 0, false; p.own != at.disk || !slices.Contains(kept, at) {
 				p.kill()
 			}
 		}
@@ -169,7 +169,7 @@ func (w *world) clone(at *place) {
 		w.clones++
 		w.with(at, func(p *process) {
 			if w.chance(0.5) {
-				p.side = 1 // where it hears of no successor
+				p.side, p.deaf = 1, w.chance(0.5) // so that it hears of no successor
 			}
 		})
 		w.start(at, w.otherDisk(at)).side = pick(w, 0, 0, 0, 1)
@@ -220,7 +220,20 @@ func (w *world) harmDisk(at *place) {
 }
 
 func (w *world) slowDisk(at *place) {
-	w.with(at, func(p *process) { p.slowUntil = w.now + w.upTo(patience/2) })
+	w.with(at, func(p *process) {
+		if p.slowUntil = w.now + w.upTo(patience); w.chance(0.5) {
+			return
+		}
+		// It must then serve each start of a peer from memory.
+		p.doing(p.replica.LoseJournal)()
+		peer := w.places[(at.index+1)%len(w.places)]
+		for range 3 {
+			w.after(w.upTo(p.slowUntil-w.now), func() {
+				w.spendNew()
+				w.crash(peer)
+			})
+		}
+	})
 }
 
 // sealEarly is a controller that asks for a seal without cause.
@@ -242,36 +255,6 @@ func (w *world) troubleLog(*place) {
 }
 
 func (w *world) rotate(*place) { w.log.rotating = w.log.rotating || w.chance(0.5) }
-
-// fork tries to split five replicas into two quorums, by a meeting of faults that is too rare for chance. B's first process runs on,
-// and E never hears of its successor. A then starts through C, D and E, and afterwards reaches only E and that first process.
-func (w *world) fork() {
-	w.begin(lives.Unborn)
-	w.awaitAll()
-	only := func(place int) *process { return w.in(w.places[place])[0] }
-	startBeside := func(place, unreached int) *process {
-		w.places[place].cut = 1 << unreached
-		p := w.start(w.places[place], newDisk(w.rand))
-		if !w.within(patience, p.replica.Voting) {
-			w.fail("stuck: %s does not join", p)
-		}
-		w.places[place].cut = 0
-		return p
-	}
-	firstB, c, d, e := only(1), only(2), only(3), only(4)
-	w.aloof, firstB.side = 1, 1
-	w.pass(second)
-	secondB := startBeside(1, 4)
-	only(0).kill()
-	a := startBeside(0, 1)
-	w.aloof, a.side, e.side = 0, 1, 1
-	w.pass(3 * second)
-	token := w.newToken(w.log.public().inUse)
-	if !w.try(token, nil, []*process{secondB, c, d}).accepted {
-		w.fail("stuck: the later quorum accepts no token")
-	}
-	w.try(token, nil, []*process{a, firstB, e})
-}
 
 // mild has rounds of planned stops, pauses and partitions that all end within ten seconds, on any number of replicas at once.
 // Between the rounds, a minority may lose anything. Tokens from before it all must still be accepted.

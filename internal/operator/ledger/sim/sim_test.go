@@ -42,7 +42,9 @@ func TestSchedules(t *testing.T) {
 			})
 		}
 	}
-	t.Run("fork", func(t *testing.T) { playSchedules(t, core.Five, min(*schedules, 20), (*world).fork) })
+	for _, s := range stories {
+		t.Run(s.name, func(t *testing.T) { playSchedules(t, s.shape, min(*schedules, 10), s.play) })
+	}
 }
 
 func playSchedules(t *testing.T, shape core.Shape, count uint64, play func(*world)) (total stats) {
@@ -74,11 +76,11 @@ func playSchedules(t *testing.T, shape core.Shape, count uint64, play func(*worl
 }
 
 func TestASeedGivesOneSchedule(t *testing.T) {
-	var stories [2][]string
-	for i := range stories {
-		newWorld(core.Five, 7, func(format string, args ...any) { stories[i] = append(stories[i], fmt.Sprintf(format, args...)) }).wild()
+	var told [2][]string
+	for i := range told {
+		newWorld(core.Five, 7, func(format string, args ...any) { told[i] = append(told[i], fmt.Sprintf(format, args...)) }).wild()
 	}
-	if !slices.Equal(stories[0], stories[1]) || len(stories[0]) == 0 {
-		t.Errorf("two plays of one seed tell %d and %d steps, which differ", len(stories[0]), len(stories[1]))
+	if !slices.Equal(told[0], told[1]) || len(told[0]) == 0 {
+		t.Errorf("two plays of one seed tell %d and %d steps, which differ", len(told[0]), len(told[1]))
 	}
 }

@@ -41,21 +41,22 @@ var weakenings = []struct {
 	{"a run takes only its peers' own runs from their vectors", "fork", twice, []edit{{"core/join.go", "vector, p.next = highest(vector, p.grant), Copy", "vector[i], p.next = p.grant[i], Copy"}}},
 	{"a grant leaves out what is not yet written", "wild", twice, []edit{{"core/serve.go", "reply.Batches = tail", "_ = tail"}}},
 	{"a journal that is being written again passes for whole", "wild", twice, []edit{{"core/cache.go", "r.writing = nil; r.takenWhole", "r.writing = nil; true"}}},
-	{"a copy from memory goes on where an earlier one ended", "wild", twice, []edit{{"core/serve.go", "p.promise.writer = r.random()", "p.promise.writer = 2"}}},
+	{"a copy from memory goes on where an earlier one ended", "recited", twice, []edit{{"core/serve.go", "p.promise.writer = r.random()", "p.promise.writer = 2"}}},
 	{"a position is trusted whoever wrote it", "wild", twice, []edit{{"journal/extract.go", "j.segments[i].end.Writer != p.Writer || ", ""}}},
 	{"a corrupt journal keeps its positions and its seal", "wild", twice, []edit{{"journal/open.go", "j.state = core.State{Facts: j.state.Facts, Damaged: true}", ""}}},
-	{"closed epochs are not passed on", "wild", twice, []edit{{"core/join.go", "	r.close(f.Floors)\n", ""}}},
+	{"closed epochs are not passed on", "closed", twice, []edit{{"core/join.go", "	r.close(f.Floors)\n", ""}}},
 
 	// The log founds lives, and seals keep their epochs.
 	{"the log names places, and not runs", "wild", twice, []edit{{"core/life.go", "case named == r.applicant:", "case r.phase == starting:"}}},
-	{"a founder keeps the ID that it has announced", "wild", twice, []edit{
+	{"a founder keeps the ID that it has announced", "late-founder", twice, []edit{
 		{"core/life.go", "uint64(r.applicant), r.state.Seal", "r.own().ID, r.state.Seal"},
 		{"core/life.go", "r.beginRun()\n	}\n	r.state.Life,", "id := r.own().ID\nif r.beginRun(); r.applied {\nr.vector[r.config.Index].ID = id\n}\n}\nr.state.Life,"},
 		{"core/life.go", "named == r.applicant:", "named == r.Run() && r.phase == starting:"},
+		{"core/life.go", "if !r.announced {", "if true {"},
 	}},
 	{"a seal does not end its run", "mild", stuck, []edit{{"core/life.go", "r.seal()\n		r.beginRun()", "r.seal()"}}},
 	{"any journal counts as a seal", "wild", twice, []edit{{"core/join.go", "	r.markStart()\n", "	r.markStart()\n	r.seal()\n"}}},
-	{"a seal is stored before the journal is whole again", "wild", twice, []edit{{"core/cache.go", "r.dirty && r.rewrite == nil", "r.dirty"}}},
+	{"a seal is stored before the journal is whole again", "half-written", twice, []edit{{"core/cache.go", "r.dirty && r.rewrite == nil", "r.dirty"}}},
 	{"seals need not agree", "wild", twice, []edit{{rule, "some.has(j) && (", "false && some.has(j) && ("}}},
 	{"a seal of an earlier life counts", "wild", twice, []edit{{rule, "a.Seal.Life != life || ", ""}}},
 	{"a founding by seals also names other applicants", "wild", twice, []edit{{rule, "lives.Sealed, sealed)", "lives.Sealed, c.applicants)"}}},
@@ -64,7 +65,7 @@ var weakenings = []struct {
 	// An epoch belongs to one life.
 	{"a break keeps the epoch in use", "wild", twice, []edit{{rule, "life.First = life.Last + 1", "life.First = life.Last"}}},
 	{"a run votes beyond its life's last epoch", "wild", twice, []edit{{"core/life.go", "current && life.Has(t.Epoch.Number)", "current"}}},
-	{"a run takes epochs from a peer of another life", "wild", twice, []edit{{"core/join.go", "	r.enter(f.Life)\n", "	for _, t := range f.Open {\nr.open(t)\n}\n"}}},
+	{"a run takes epochs from a peer of another life", "survivors", twice, []edit{{"core/join.go", "	r.enter(f.Life)\n", "	for _, t := range f.Open {\nr.open(t)\n}\n"}}},
 
 	// Claims.
 	{"a claim need name only the first owner", "wild", twoOwners, []edit{{"core/claim.go", "	if s.run == run {", "	if s.rivals = 0; true {"}}},
