@@ -98,7 +98,7 @@ func (p *process) doing(step func()) func() {
 		switch {
 		case p.ended:
 		case p.paused():
-			p.after(p.pausedUntil-p.now, p.doing(step))
+			p.after(min(p.pausedUntil-p.now, second/2), p.doing(step))
 		default:
 			step()
 			p.react()

@@ -82,9 +82,9 @@ func (w *world) storm() {
 		}
 		w.pass(w.upTo(pick(w, 100*ms, 2*gap, 2*gap)))
 	}
-	w.pass(patience)
+	w.pass(3 * second)
 	w.rough, w.aloof, w.log.slowness = 0, 0, 200*ms
-	w.pass(patience / 2) // in which each fault ends, and each late message comes
+	w.pass(patience / 2) // in which each late message comes
 }
 
 // calm leaves one sound process in each place, or in only a quorum of them.
@@ -214,7 +214,7 @@ func (w *world) harmDisk(at *place) {
 			p.doing(p.replica.LoseJournal)() // as when a scrub finds it
 		}
 		if w.chance(0.3) {
-			w.after(w.upTo(3*p.writeTime), func() { w.crash(at) })
+			w.after(w.upTo(2*p.writeTime), func() { w.crash(at) })
 		}
 	})
 }
@@ -228,7 +228,7 @@ func (w *world) slowDisk(at *place) {
 		p.doing(p.replica.LoseJournal)()
 		peer := w.places[(at.index+1)%len(w.places)]
 		for range 3 {
-			w.after(w.upTo(p.slowUntil-w.now), func() {
+			w.after(w.upTo(2*second), func() {
 				w.spendNew()
 				w.crash(peer)
 			})
