@@ -49,7 +49,7 @@ It runs the real core, encodings, journal and founding rule on one clock. *Wild*
 RESULTS
 
 - **Random schedules were weaker than we thought.** At first 9 of 36 removals of a rule went unnoticed in 1,500 schedules of each size. Voters repair each other's vectors within 250 ms, and a rewrite lasts milliseconds.
-  Voters that stop polling, slow commits and a spend just before each fault caught three more. One removal changed nothing that it could check, and was dropped. Six needed scripted stories, so a fault of that depth could still escape the random search.
+  Voters that stop polling, slow commits and a spend just before each fault caught three more. One removal only kept runs from joining, and was dropped. The other five, and one that we added later, needed scripted stories, so a fault of that depth could still escape the random search.
 - **The order of runs has two guards.** Removing the voter's check alone was never caught, since a lower run also sees the higher one in the reply to its Hello, and takes a new number. The weakening removes both.
 - **Every failure of the unweakened code was the simulation's own:** a controller's clock that ran backwards, copies of one frame a round trip, and reports of dead replicas that came after the calm had begun.
 - **The bound of 10 s needs all replicas back.** With only a quorum, the controller first waits out a pause of the others, so the simulation allows 12.5 s.
