@@ -139,6 +139,10 @@ func recovery(ctx context.Context, o options) error {
 		}
 		return victim.awaitReady(ctx)
 	}
+	victim.kill()
+	if err := timed("one restarts, and copies its peers in full, which founders have not done", restart); err != nil {
+		return err
+	}
 	for _, wipe := range []bool{false, true} {
 		r, err := c.underLoad(func() error {
 			time.Sleep(3 * time.Second)
