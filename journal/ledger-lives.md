@@ -69,3 +69,6 @@ It does not run the code of `3c689641`. Real fleets of three and five were upgra
 
 The wait falls by about a millisecond. **The CPU of a busy shard does not fall:** the sync also gathered ballots, and spenders now wake for more of them. At 12,000 a second they pay more than the replicas save.
 We did not trace the one run of five with a p99 of 42 ms.
+
+Recovery is as before. With 20 million spends under load, in one run each, a restart took 1.1 and then 1.0 s, and a refill 5.5 and then 6.3 s. Founders copy nobody, so three full disks vote after 1.6 s where they took 7.3.
+One restart that had to copy both peers in full gave spends a p99 of 195 ms, beside other work on its cores. We did not trace that either.
