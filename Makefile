@@ -25,7 +25,7 @@ RACE = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 ALONE = internal/operator/log internal/operator/ledger internal/audit/witness internal/phone/transport
 
 # These packages compute for minutes on a simulated clock, so they give way to the tests that run in real time.
-SIMULATED = internal/phone/scenario internal/operator/log/consensus internal/phone/draw internal/phone/simulation internal/operator/ledger/sim \
+SIMULATED = internal/phone/scenario internal/operator/log/consensus internal/phone/draw internal/phone/simulation internal/operator/ledger/sim internal/operator/ledger/scenario \
 	internal/server/scenario/broken internal/server/scenario/gateway internal/server/scenario/path internal/testkit/fleet
 
 WORKLOADS ?= workloads

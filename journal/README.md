@@ -101,6 +101,7 @@ So are its paths and the names of its tests: older entries come from before the 
 
 ## The ledger and the log
 
+- [ledger-lives](ledger-lives.md): A ledger that trusts no disk. It replaces the marks and voids of the entries below
 - [ledger-spend](ledger-spend.md): The spend: no leader, and one loop a replica
 - [ledger-cost](ledger-cost.md): What a spend costs
 - [ledger-recovery](ledger-recovery.md): How a ledger replica catches up, and how it knows that it is damaged
