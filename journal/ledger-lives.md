@@ -46,7 +46,7 @@ One more concerns safety: a new process joins life 0 only after the log itself h
 It runs the real core, encodings, journal and founding rule on one clock. *Wild* schedules have old, empty and cloned disks, replaced machines that run on, failing disks and a restored log, and end with a check that a sound quorum accepts tokens.
 *Mild* ones have only stops, pauses and partitions under 10 s, and must lose no token. *Upgrades* begin in life 0.
 
-RESULTS
+All 36 removals of a rule are caught, the slowest within 3,400 schedules.
 
 - **Random schedules were weaker than we thought.** At first 9 of 36 removals of a rule went unnoticed in 1,500 schedules of each size. Voters repair each other's vectors within 250 ms, and a rewrite lasts milliseconds.
   Voters that stop polling, slow commits and a spend just before each fault caught three more. One removal only kept runs from joining, and was dropped. The other five, and one that we added later, needed scripted stories, so a fault of that depth could still escape the random search.
