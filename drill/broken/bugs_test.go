@@ -122,19 +122,17 @@ var faultScenes = []scene{
 	{
 		name: "a release and a crashing ledger",
 		fields: `"events": [{"at_s": 0, "do": "publish", "release": "B"},
-			{"at_s": 1, "do": "crash", "duty": "token_state", "pick": "all", "for_s": 0.1},
+			{"at_s": 1, "do": "empty_disk_restart", "duty": "token_state", "pick": "all", "for_s": 0.1},
 			{"at_s": 3, "do": "replay_accepted", "accepted_in_s": [0, 1], "over_s": 3}]`,
 		builds: []build{{{
 			name: "a release is acknowledged and not logged", shows: shows(breaks(check.LostEntries, "")),
 			file: "internal/operator/controller/orders.go", sound: "logged.Index = d.log(data)",
 			broken: "if d.fleet.Current != 0 { logged.Index = l.term.Size(); return nil }; logged.Index = d.log(data)",
 		}, {
-			name: "the ledger keeps spends only in memory", shows: shows(breaks(check.AcceptedTwice, "")),
-			file: "internal/operator/ledger/core/vote.go", sound: "if s.Epoch.Kind == Tokens &&",
-			broken: "if s.Epoch.Kind == Tokens && r.set(s.Epoch).Add(s.Digest) { return Yes }; if s.Epoch.Kind == Tokens &&",
-		}, {
-			name: "a shard that has lost its memory keeps its token epochs",
-			file: "internal/operator/controller/founding/founding.go", sound: "origin != lives.Sealed", broken: "origin == lives.New",
+			name: "a ledger replica starts without copying anybody", shows: shows(breaks(check.AcceptedTwice, "")),
+			file: "internal/operator/ledger/core/life.go", sound: "r.heedFounders(life)",
+			// Its peers do the same, so all three take the same runs for one another's.
+			broken: "r.heedFounders(life); if r.phase == starting && life.Origin != lives.Unborn { r.beginVoting(lives.Vector{{ID: 1}, {ID: 2}, {ID: 3}}) }",
 		}}},
 	},
 }
