@@ -76,7 +76,10 @@ func (m *thoughtMarks) promptEnd(ctx context.Context, s *server, r *chat.Request
 			messages[i].Content = &chat.Content{Parts: slices.DeleteFunc(slices.Clone(c.Parts), func(p chat.Part) bool { return p.Text == nil })}
 		}
 	}
-	words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs, ReasoningEffort: r.ReasoningEffort}
+	words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
+	if r.ReasoningEffort == "none" { // which turns reasoning off. vLLM would refuse to render an effort that it does not know.
+		words.ReasoningEffort = r.ReasoningEffort
+	}
 	return render(ctx, s, words.Encode())
 }
 

@@ -96,10 +96,8 @@ func (d *vLLMDialect) prefill(r *chat.Request, _ *terms) error {
 // bind gives a request its grammar, if it has one, once its messages are as the server will get them.
 // It returns the context in which to ask the server, and the reader of the answer's reasoning.
 func (d *vLLMDialect) bind(ctx context.Context, s *server, r *chat.Request, t *terms) (context.Context, *thoughtReader, error) {
-	b, thoughts, reasoning := t.binding, afterServersThought(d.gap), schema.Row()
-	if b == nil {
-		return ctx, thoughts, nil
-	}
+	b, thoughts := cmp.Or(t.binding, new(binding)), afterServersThought(d.gap)
+	reasoning := schema.Row()
 	if t.expression != nil { // whose grammar leaves no room for the gap, so any white space is the answer's own
 		thoughts = nil
 	}
@@ -108,7 +106,9 @@ func (d *vLLMDialect) bind(ctx context.Context, s *server, r *chat.Request, t *t
 		if err != nil {
 			return nil, nil, err
 		}
-		thoughts, reasoning = d.thoughts.reader(prompt), d.thoughts.grammar(b.grammar, prompt)
+		if thoughts = d.thoughts.reader(prompt); b.answer != "" {
+			reasoning = d.thoughts.grammar(b.grammar, prompt)
+		}
 	}
 	if d.thoughts != nil || b.form != nil {
 		ctx = d.showingMarks(ctx)

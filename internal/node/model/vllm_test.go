@@ -166,7 +166,7 @@ func TestTheNodeReadsVLLMsCallsAndAppliesItsStops(t *testing.T) {
 	}
 }
 
-func TestWithNoParserForItVLLMsModelMayStillReasonUnderASchema(t *testing.T) {
+func TestWithNoParserForItTheNodePartsVLLMsReasoning(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := &vLLMStandIn{events: word(`<think>\nWell.\n</think>\n\n`) + word("{}") + ended("stop")}
 		e, err := v.connect(t)
@@ -176,6 +176,9 @@ func TestWithNoParserForItVLLMsModelMayStillReasonUnderASchema(t *testing.T) {
 		a, err := put(t, e, chat.Path, chatOf("q", jsonMode))
 		if err != nil || !strings.Contains(a.String(), `"content":"{}","reasoning_content":"Well."`) || !strings.Contains(string(v.asked["structured_outputs"]), "think") {
 			t.Errorf("got %s, %v, under %s", a, err, v.asked["structured_outputs"])
+		}
+		if a, err = put(t, e, chat.Path, chatOf("q", `"stop":"."`)); err != nil || !strings.Contains(a.String(), `"content":"{}"`) {
+			t.Errorf("a stop that the reasoning holds gave %s, %v", a, err)
 		}
 	})
 }
