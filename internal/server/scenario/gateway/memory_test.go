@@ -115,3 +115,22 @@ func TestPartsThatFillALinkAreRefusedAndShutOutNoText(t *testing.T) {
 		}
 	})
 }
+
+func TestAnswersThatWereDeliveredLeaveALargeOneResumable(t *testing.T) {
+	simulate(t, "", func(w *bed) {
+		w.engine = func(_ context.Context, q *node.Question, a node.Answer) error {
+			return a.Finish(make([]byte, map[string]int{"chat": 250_000, "vectors": 2_800_000}[string(q.Body)]))
+		}
+		for range 160 {
+			w.phone("chat").ask()
+		}
+		paused := w.phone("vectors")
+		paused.ask().refusal() // It has all been sent, and none of it has arrived.
+		time.Sleep(timing.LongestPause)
+		c := paused.send(paused.Resume())
+		err := c.refusal()
+		if paused.read(c); !paused.whole || len(paused.text) != 2_800_000 {
+			w.t.Errorf("the resume brought %d bytes, and %v", len(paused.text), err)
+		}
+	})
+}
