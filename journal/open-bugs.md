@@ -17,10 +17,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A slow downlink loses its answer | None. `held.AnAnswerIsKeptWhileItsPhoneIsStillFetchingIt` shows what is mended | [The rest of a fix](full-memories.md) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
-| A sideways JPEG | `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` | [Attempt](bugs/sideways-progressive-is-rejected.md) |
-| An orientation outside EXIF | `photo.AnOrientationOutsideEXIFIsDropped` | [Not tried](bugs/orientation-outside-exif.md) |
-| An MP3 inside a WAV | `model.AnMP3InsideAWAVIsCalledTooShort` | [Not tried](bugs/mp3-inside-wav.md) |
-| Two kinds of media | `photo.AnMP3InFreeFormatIsRefused`, `photo.ABitmapThatWrapsAPNGIsRefused` | [The rest of a fix](bugs/odd-media-files.md) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
 | An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
 | A document that is all UTF-8 | `chat.OtherDocumentsThatAreAllUTF8KeepTheirMetadata` | [The rest of a fix](bugs/svg-passes-as-text.md) |
@@ -72,6 +68,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | Limit | Why no fix can remove it | Shown by |
 |---|---|---|
 | A full node, a changed sender, a pool with many dead seats | A blind draw cannot avoid a slow node, and a free or further redraw would let servers steer. A sender under a new key sends what a stranger with a right guess does | |
+| Rare codings of photos and recordings | [Each would need a reader of its own in the phone](cleaning-inside.md), or a mended decoder in Go | `photo.AKeptPartThatIsNotUnderstoodIsRefused`, `photo.AnMP3InFreeFormatIsRefused`, `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` |
 | Forged parts or cancels | [A node cannot tell them from true ones before their questions come](full-memories.md#what-stays) | `gateway.UnpaidPartsMakeRoomForNewOnes` |
 | A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, script `zone-cut-without-log` |
 | Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |

@@ -6,6 +6,6 @@
 
 **Cause.** The node works out a WAV's length from its size, as if it held plain or ADPCM samples. A block of MP3 holds hundreds of samples, so the least length comes out hundreds of times too short.
 
-**Fix.** None was tried. To pass such a file safely, the node must measure its frames as it does a plain MP3's, and the phone must remove the tags among them.
+**Fix.** The phone [unwraps and cleans the MP3](../cleaning-inside.md).
 
-**Test.** `model.TestKnownIssueAnMP3InsideAWAVIsCalledTooShort`.
+**Test.** `model.TestAnMP3InsideAWAVIsMeasuredByItsFrames`.

@@ -6,6 +6,6 @@
 
 **Cause.** The phone reads an orientation only from an EXIF segment or chunk, and removes all other metadata.
 
-**Fix.** None was tried. It must be in the phone, which has no room under its limit of lines for readers of XMP and of compressed hexadecimal text.
+**Fix.** The phone [reads both](../cleaning-inside.md).
 
-**Test.** `photo.TestKnownIssueAnOrientationOutsideEXIFIsDropped`.
+**Test.** `photo.TestAnOrientationOutsideEXIFIsKept`.
