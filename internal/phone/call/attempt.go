@@ -1,7 +1,6 @@
 package call
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -117,7 +116,7 @@ func (c *Call) seal(now Time, action question.Seal) {
 			c.machine.Sealed()
 		case c.token.state == tokenUnused && !Listed(c.token.Token, c.device.manifest):
 			c.token.state = noToken
-			c.NoToken(now, PathFault(errors.New("the token's key has been withdrawn")))
+			c.NoToken(now, question.Fault{Superseded: true})
 		default:
 			c.sealEnvelope(now.Wall, action)
 		}

@@ -59,7 +59,8 @@ func (m *Machine) BadView(now time.Time, f Facts, id ID, fault Fault) {
 func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
 	m.token = noToken
 	m.tokens--
-	if m.seat.held {
+	// A token that the view has withdrawn is nobody's failure, and the next may follow at once.
+	if m.seat.held || fault.Superseded {
 		return
 	}
 	m.reason.note(fault)

@@ -88,13 +88,10 @@ const (
 )
 
 func (k LedgerKind) String() string {
-	switch k {
-	case Tokens:
-		return "tokens"
-	case Quota:
-		return "quota"
+	if k != Tokens && k != Quota {
+		return fmt.Sprintf("kind %d", uint8(k))
 	}
-	return fmt.Sprintf("kind %d", uint8(k))
+	return [...]string{Tokens: "tokens", Quota: "quota"}[k]
 }
 
 // A LedgerEpoch maps one set of spends to shards. It never changes once logged.

@@ -84,13 +84,22 @@ func wantKeys(f *fleet.Fleet, epoch uint32, breaks int) {
 }
 
 func TestEachOfThreeBreaksInAKeysFirstHourCostsTenSeconds(t *testing.T) {
-	for name, size := range map[string]topology.Size{"one shard": {}, "two of five replicas": {Shards: 2, ShardReplicas: 5}} {
+	for name, c := range map[string]struct {
+		size topology.Size
+		away time.Duration
+	}{
+		"one shard":            {},
+		"two of five replicas": {size: topology.Size{Shards: 2, ShardReplicas: 5}},
+		"two that stay away":   {topology.Size{Shards: 2}, 8 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
-			fleet.Run(t, fleet.Options{Size: size}, func(f *fleet.Fleet) {
+			fleet.Run(t, fleet.Options{Size: c.size}, func(f *fleet.Fleet) {
 				users, all := newCrowd(f), f.Machines(mtls.Ledger)
 				defer users.stop()
 				for n, fault := range []func(*fleet.Machine){(*fleet.Machine).PowerOff, (*fleet.Machine).Wipe, (*fleet.Machine).Kill} {
-					each(all, fault, (*fleet.Machine).Start)
+					each(all, fault)
+					time.Sleep(c.away)
+					each(all, (*fleet.Machine).Start)
 					users.wantWellWithin(10 * time.Second)
 					wantKeys(f, 2+uint32(n), n+1)
 				}
