@@ -17,6 +17,7 @@ The rule is a machine with no I/O and no clock, `controller/founding`, so that t
 | Who decides that a voter seals | A timer in the replica, after 5 s without a quorum | The controller asks. With a timer, replicas that are cut from each other found a life every 5 s, and a partition needs the log |
 | How long a break waits for seals | A flat 5 s after 2 s of patience. That was built first | Until the replicas that could complete a quorum of seals have been silent for 10.5 s. The flat wait lost tokens to a pause of 9.5 s, and made a shard wait 7 s for a replica that had been dead for an hour |
 | A quorum of agreeing seals | Wait 2 s like any other founding | At once. Nothing can follow such a quorum, so waiting only lengthens a planned restart |
+| Every place applies, with no such quorum | Wait 2 s. That was built first, and a new phone with no reserve was then answered after 10.3 s: up to 3 s of back-off and 4 s of pauses around its visit to an issuer come on top | As soon as the reports show one moment at which all applied, which takes 0.5 s. Nobody can join after that |
 | A leader that is new, or was paused | Trust its reports | It listens for 3 s, unless it hears every place. Otherwise it would take a sound voter for a lost one |
 | A shard in life 0 | The usual count of voters | Only a quorum of applicants counts. Replicas of `3c689641` send no reports, so one empty disk beside them would have broken a sound shard |
 | A voter that the leader does not hear | Take it for lost. That was built first | Nobody is asked to seal while most gateways reach a voting quorum. In a simulated fleet one replica restarted while a second was cut from it and from the log. The third was asked to seal, and a serving shard broke after 13 s |

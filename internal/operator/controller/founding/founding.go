@@ -9,6 +9,7 @@ package founding
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
@@ -28,7 +29,8 @@ type Shard struct {
 
 type heard struct {
 	Report
-	at time.Time
+	// at is when the report came, and since when that run has said the same.
+	at, since time.Time
 }
 
 func (h heard) counts(now time.Time) bool { return h.State != "" && now.Sub(h.at) < Lapse }
@@ -37,7 +39,10 @@ func (h heard) counts(now time.Time) bool { return h.State != "" && now.Sub(h.at
 func (s *Shard) Hear(now time.Time, life lives.Life, r Report) Answer {
 	// A replaced machine may run on, and must not hide its successor.
 	if last := s.reports[r.Place]; !last.counts(now) || r.Run.Generation >= last.Run.Generation {
-		s.reports[r.Place], s.places = heard{r, now}, r.Places
+		if !last.counts(now) || last.State != r.State || last.Run != r.Run || last.Life != r.Life {
+			last.since = now
+		}
+		s.reports[r.Place], s.places = heard{r, now, last.since}, r.Places
 	}
 	s.look(now, life)
 	return Answer{Seal: r.State == Voting && r.Life == life.Number && s.stuckFor(now, Patience)}
@@ -61,10 +66,18 @@ func (s *Shard) Step(now time.Time, life lives.Life, inUse uint32) lives.Life {
 		if c.applicants.size() == s.places || s.stuckFor(now, Patience) {
 			return s.found(life, lives.New, c.applicants)
 		}
-	case s.stuckFor(now, Grace), s.stuckFor(now, Patience) && sealed.size()+s.maySeal(now, c) < s.quorum():
+	case s.allApplied(c), s.stuckFor(now, Grace), s.stuckFor(now, Patience) && sealed.size()+s.maySeal(now, c) < s.quorum():
 		return s.found(life, lives.Broken, c.applicants)
 	}
 	return life
+}
+
+// allApplied reports whether every place has applied again since the last of them began to. There was then a moment with no voter,
+// after which nobody can join, and no further seal can come.
+func (s *Shard) allApplied(c census) bool {
+	reports := s.reports[:s.places]
+	last := slices.MaxFunc(reports, func(a, b heard) int { return a.since.Compare(b.since) }).since
+	return c.applicants.size() == s.places && !slices.ContainsFunc(reports, func(r heard) bool { return !r.at.After(last) })
 }
 
 // maySeal counts the places that have not applied, and have not been silent for long.

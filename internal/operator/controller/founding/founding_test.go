@@ -99,13 +99,13 @@ func TestWhenALifeIsFoundedAndByWhom(t *testing.T) {
 			p.send(0, Applying, p.seal())
 			p.send(1, Applying, later)
 			p.send(2, Applying, nil)
-		}, Patience, lives.Broken, 0b111, 0},
+		}, ReportEvery, lives.Broken, 0b111, 0},
 		"seals of an earlier life": {3, func(p *play) {
 			for place := range 3 {
 				p.send(place, Applying, p.seal())
 				p.sending[place].Seal.Life--
 			}
-		}, Patience, lives.Broken, 0b111, 0},
+		}, ReportEvery, lives.Broken, 0b111, 0},
 		"applications for an earlier life": {3, func(p *play) {
 			for place := range 3 {
 				p.send(place, Applying, nil)
@@ -119,7 +119,7 @@ func TestWhenALifeIsFoundedAndByWhom(t *testing.T) {
 			for place := 2; place < 5; place++ {
 				p.send(place, Applying, nil)
 			}
-		}, Patience, lives.Broken, 0b11111, 0},
+		}, ReportEvery, lives.Broken, 0b11111, 0},
 		"a new shard": {3, func(p *play) {
 			p.life.Origin = lives.Unborn
 			for place := range 3 {
@@ -202,6 +202,22 @@ func TestAReplacedMachineDoesNotHideItsSuccessor(t *testing.T) {
 		p.Hear(p.now, p.life, Report{Place: place, Places: 3, State: Applying, Life: p.life.Number, Run: lives.Run{Generation: 1, ID: 9}})
 	}
 	if p.run(Patience) != Patience || p.life.Founders[0] != (lives.Run{Generation: 1, ID: 9}) {
+		t.Fatalf("%+v", p.life)
+	}
+}
+
+// Each has restarted and joined in turn, and its later reports were lost.
+func TestApplicationsThatDoNotOverlapAreGivenTime(t *testing.T) {
+	p := newPlay(3)
+	for place := range 3 {
+		clear(p.sending)
+		p.send(place, Applying, nil)
+		p.run(0)
+	}
+	for place := range 3 {
+		p.send(place, Voting, nil)
+	}
+	if p.run(time.Minute); p.life.Number != 4 {
 		t.Fatalf("%+v", p.life)
 	}
 }
