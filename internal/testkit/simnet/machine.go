@@ -253,6 +253,13 @@ func (l *listener) Accept() (net.Conn, error) {
 	defer l.L.Unlock()
 	for len(l.queue) == 0 || l.machine.paused {
 		if l.closed {
+			// A server takes this error for the sign to stop in good order. A simulated clock moves only once
+			// whoever crashed the machine is done with it, so the server's last writes never reach its disk.
+			if l.machine.Crashed() {
+				l.L.Unlock()
+				time.Sleep(time.Nanosecond)
+				l.L.Lock()
+			}
 			return nil, net.ErrClosed
 		}
 		l.Wait()
