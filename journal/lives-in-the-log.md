@@ -15,7 +15,7 @@ The rule is a machine with no I/O and no clock, `controller/founding`, so that t
 | Question | Tried or weighed | Chosen, and why |
 |---|---|---|
 | Who decides that a voter seals | A timer in the replica, after 5 s without a quorum | The controller asks. With a timer, replicas that are cut from each other found a life every 5 s, and a partition needs the log |
-| How long a break waits for seals | A flat 5 s after 2 s of patience. That was built first | Until the replicas that could complete a quorum of seals have been silent for 10.5 s. The flat wait lost tokens to a pause of 9.5 s, and made a shard wait 7 s for a replica that had been dead for an hour |
+| How long a break waits for seals | A flat 5 s after 2 s of patience. That was built first | Until the replicas that could complete a quorum of seals have been silent for 12 s. With 10.5 s a stop of 9.5 s lost tokens, since a replica takes a second to end. The flat wait would lose them to a pause of 9.5 s, and make a shard wait 7 s for a replica that had been dead for an hour |
 | A quorum of agreeing seals | Wait 2 s like any other founding | At once. Nothing can follow such a quorum, so waiting only lengthens a planned restart |
 | Every place applies, with no such quorum | Wait 2 s. That was built first, and a new phone with no reserve was then answered after 10.3 s: up to 3 s of back-off and 4 s of pauses around its visit to an issuer come on top | As soon as the reports show one moment at which all applied, which takes 0.5 s. Nobody can join after that |
 | A leader that is new, or was paused | Trust its reports | It listens for 3 s, unless it hears every place. Otherwise it would take a sound voter for a lost one |
@@ -40,13 +40,15 @@ Three things that the model had no need of:
 The controller keeps the phones' debt itself, and obeys it for ordinary rotations too. It logs that time only while stand-ins have pushed it beyond the key's promise, so a steady fleet's views do not grow by it.
 One manifest names the key, maps its epoch and gives that epoch to each shard that votes, so a break costs two entries: the founding, and then the key.
 
+Once breaks were founded in 0.5 s, a second shard that had gone down at the same moment was given the new epoch by reports that had not yet lapsed, and its own break cost another key. So only votes heard since the last break raise a life's last epoch, and the key waits 0.5 s for them.
+
 The old key stays accepted unless half or more of some region's shards are lost to it. A phone that holds only worthless tokens would otherwise try up to four for one question.
 At first that was decided only when a break changed the key. But after a power cut of over a day the overdue rotation comes first, and the break then needs no key: six phones of six each tried four tokens, and issuers added no quota. It is now decided at every step.
 
 ## Mapping a stopped shard away
 
 - **The time runs only while the rest could carry the load.** Timing the stop alone was the first plan. After an outage of the whole ledger, the first shard to return would then have had the second mapped away at once, though that was a moment behind.
-- **11 s, and not 10.** Mapping away costs every phone its tokens. A shard that was away for 10 s needs a moment more to vote, and a break may be founded at 10.5 s. With 12 s the last late answer came 18.6 s after a power cut, too near the promised 20.
+- **11 s, and not 10.** Mapping away costs every phone its tokens. A shard that was away for 10 s needs a moment more to vote. With 12 s the last late answer came 18.6 s after a power cut, too near the promised 20.
 - **Gateways report every shard of their config,** and not only those in use. A shard that the controller hears and gateways miss would otherwise be mapped back in with the next key, and two such shards would use up the hour's keys between them.
 - **No token epoch is mapped ahead any more.** A new shard, region or digest key therefore takes effect one key sooner. We tried letting `up` open a region by an ordinary rotation: in a folder of an earlier release the next epoch was mapped already, and the region waited an hour.
 

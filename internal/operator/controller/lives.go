@@ -34,6 +34,8 @@ type shardWatch struct {
 	gateways map[string]gatewayWord
 	// stopped has since when each shard has been stopped while its home could do without it.
 	stopped map[uint16]time.Time
+	// broke is when this leader last founded a life by a break.
+	broke time.Time
 	// keyWaits is the last step's api.LedgerStatus.KeyWaits.
 	keyWaits atomic.Pointer[string]
 }
@@ -135,8 +137,15 @@ func (l *leader) stepLives(m *manifest.Manifest) {
 	l.shards.mu.Lock()
 	defer l.shards.mu.Unlock()
 	for _, shard := range shards {
-		life := record.Of(m, shard)
-		next := l.shards.shard(shard).Step(now, life, m.Token.Epoch)
+		life, heard, give := record.Of(m, shard), l.shards.shard(shard), m.Token.Epoch
+		// What broke one shard may have stopped this one too. If it got the next epoch by its last reports, its own break would cost another key.
+		if !heard.VotedSince(l.shards.broke, now, life) {
+			give = life.Last
+		}
+		next := heard.Step(now, life, give)
+		if next.Number != life.Number && next.Origin == lives.Broken {
+			l.shards.broke = now
+		}
 		if next.Number != life.Number {
 			l.env.Log.Info("a ledger shard begins a life", "shard", shard, "life", next.Number, "origin", next.Origin, "first_epoch", next.First)
 		}

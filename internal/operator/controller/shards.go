@@ -88,7 +88,8 @@ func (l *leader) judgeShards(m *manifest.Manifest) (v verdict) {
 			life, isMapped := record.Of(m, shard), slices.Contains(mapped, shard)
 			switch {
 			case isMapped && life.First > inUse.Number && w.shard(shard).Votes(now, life):
-				v.needsKey = true
+				// The other shards get the time to show that they still vote, and so get the next epoch with its key.
+				v.needsKey = v.needsKey || now.Sub(w.broke) > founding.ReportEvery
 			case !canSpare || !slices.Contains(unsound, shard):
 			case !isMapped && !life.TrustsDisks(): // replicas in life 0 may be of a release that sends no reports
 				v.leftOut = append(v.leftOut, shard)

@@ -101,6 +101,17 @@ func (s *Shard) Votes(now time.Time, life lives.Life) bool {
 	return s.census(now, life).voters.size() >= s.quorum()
 }
 
+// VotedSince is Votes by the reports that have come after a time.
+func (s *Shard) VotedSince(since, now time.Time, life lives.Life) bool {
+	voters, n := s.census(now, life).voters, 0
+	for place, r := range s.reports {
+		if voters.has(place) && r.at.After(since) {
+			n++
+		}
+	}
+	return n >= s.quorum()
+}
+
 func (s *Shard) quorum() int { return s.places/2 + 1 }
 
 // A set has a bit for each place.

@@ -14,8 +14,9 @@ const (
 	Lapse = 3 * time.Second
 	// Patience is how long a shard must lack a quorum of voters before they are asked to seal.
 	Patience = 2 * time.Second
-	// Grace is how long a break waits for a replica that could complete a quorum of seals. It outlasts a pause of 10 s.
-	Grace = 10*time.Second + ReportEvery
+	// Grace is how long a break waits for a replica that could complete a quorum of seals. It outlasts a stop of 10 s,
+	// with the time since the last report, the second in which a replica ends, and its start.
+	Grace = 12 * time.Second
 )
 
 // Header is in the replies by which a gateway, an issuer or a replica of the log shows the controller that it knows lives.
