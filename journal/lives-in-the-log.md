@@ -71,10 +71,10 @@ One run each, of real processes on four busy cores. The figures for `3c689641` a
 | One shard of two stays down beside a busy account | No token after about 2,600 | 0 of the last 263 questions lacked one |
 | An upgrade of every server but the platforms, one at a time, while each token is offered to three gateways | | 140 tokens accepted, none twice. The unspent ones were accepted afterwards, and a phone of `3c689641` got every answer |
 
-In the simulated fleet of `controller/scenario`, the last late answer came 3.6 to 6.8 s after a broken shard's return, over six breaks in a key's first hour.
+In the simulated fleet of `controller/scenario`, the last late answer came 1.7 to 5.4 s after a broken shard's return, over six breaks in a key's first hour, and 16 to 18 s after a shard of two lost power for good.
 
-One later run had an answer 24.5 s late, and the ledger was not the cause. Traces of 20 phones showed two faults of the phone:
+An earlier run had an answer 24.5 s late, and the ledger was not the cause. Traces of 20 phones showed two faults of the phone:
 
 - A second stand-in ends the first, so issuers refused the key of a view that was seconds old. The phone did not fetch another.
-- A token that the new view had withdrawn, or an issuer's `ledger-unavailable`, counted as an overload. The question paused once more, and for 30 s all the device's pauses were four times as long.
-  After an outage of 8 s, 32 questions in 12 breaks were answered over 8.5 s after the shard's return, and the worst after 20 s. With a withdrawn token replaced at once, and only an overload counted as one, none was.
+- A token that the new view had withdrawn counted as an overload. The question paused once more, and for 30 s all the device's pauses were four times as long.
+  After an outage of 8 s, 32 questions in 12 breaks were answered over 8.5 s after the shard's return, and the worst after 20 s. With a withdrawn token replaced at once, none was. An issuer's `ledger-unavailable` still counts as an overload: exempting it changed nothing in those runs.
