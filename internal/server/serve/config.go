@@ -84,8 +84,7 @@ func (p PublicTLS) ServerConfig() (*tls.Config, error) {
 
 // AdditionsFile lies beside a server's config, and has the keys that are new in this release. A server refuses
 // a config with a key that it does not know, and one of the last release may get its new folder before it is upgraded.
-// EarlierAdditionsFile is the last release's. It is read first, since a server may be upgraded before it gets a new folder.
 const AdditionsFile = "config-additions-2.json"
 
-// EarlierAdditionsFile is the last release's, which a server reads first.
+// EarlierAdditionsFile is the last release's. It is read first, since a server may be upgraded before it gets a new folder.
 const EarlierAdditionsFile = "config-additions-1.json"
