@@ -26,7 +26,7 @@ ALONE = internal/operator/log internal/operator/ledger internal/audit/witness in
 
 # These packages compute for minutes on a simulated clock, so they give way to the tests that run in real time.
 SIMULATED = internal/phone/scenario internal/operator/log/consensus internal/phone/draw internal/phone/simulation internal/operator/ledger/sim internal/operator/ledger/scenario \
-	internal/server/scenario/broken internal/server/scenario/gateway internal/server/scenario/path internal/testkit/fleet
+	internal/server/scenario/broken internal/server/scenario/gateway internal/server/scenario/path internal/testkit/fleet internal/operator/controller/scenario
 
 WORKLOADS ?= workloads
 # The longest come first, so that side by side they end soonest.
@@ -72,7 +72,7 @@ model:
 	go run ./scripts/demo --fetch
 
 # The quick gate. It leaves out the race detector, the packages that take a minute or more even with -short, and most of the simulation.
-SLOW = e2e $(ALONE) $(SIMULATED) internal/operator/controller/plan internal/testkit/world deploy mobile
+SLOW = e2e $(ALONE) $(SIMULATED) internal/operator/controller/plan internal/testkit/world internal/deploy/provision deploy mobile
 check: lint
 	go test -short -p 8 $$(go list ./... | grep -v -e /e2e/ $(SLOW:%=-e blindlot/%$$))
 	go test ./internal/testkit/fleet -run 'AZonesServers|APowerLoss|IsRestored|EachRegion'
