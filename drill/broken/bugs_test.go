@@ -37,6 +37,15 @@ var faultScenes = []scene{
 		},
 	},
 	{
+		name: "unnamed chats",
+		fields: `"duration_s": 8, "scales": {"test": {"devices": 20, "base_rate_rps": 20}},
+			"clients": {"next_turn_share": 0.5, "next_turn_after_s": {"fixed": 1}, "unnamed_chat_share": 0.8}`,
+		builds: []build{{{
+			name: "an unnamed chat's words choose its seat", shows: shows(breaks(check.UnfairDraws, "its sender has a seat")),
+			file: "internal/phone/draw/content.go", sound: "binary.BigEndian.Uint16(k.sender[:]) % SenderSlots", broken: "binary.BigEndian.Uint16(c.all[:]) % SenderSlots",
+		}}},
+	},
+	{
 		name: "chats that are slow to read",
 		fields: `"duration_s": 10, "scales": {"test": {"base_rate_rps": 10}}, "devices": {"prepared_share": 0}, "nodes": {"cache_mib": 64},
 			"kinds": [{"name": "short", "share": 1, "request_bytes": {"fixed": 4096}, "first_output_ms": {"fixed": 5}, "prefill_ms_per_kib": 1000,

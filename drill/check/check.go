@@ -63,6 +63,7 @@ type checker struct {
 	acknowledged []*record.Acknowledged
 
 	devices   map[uint64]*device
+	senders   map[sender][]holding
 	lot       lot
 	questions map[record.ID]question
 	attempts  []attempt
@@ -78,7 +79,7 @@ type digest = [32]byte
 func Run(h record.History) (Verdict, error) {
 	c := &checker{
 		findings: record.Findings{}, kinds: map[string]int{}, releases: map[string]digest{},
-		devices: map[uint64]*device{}, questions: map[record.ID]question{}, runs: map[runKey]run{},
+		devices: map[uint64]*device{}, senders: map[sender][]holding{}, questions: map[record.ID]question{}, runs: map[runKey]run{},
 		log: merkleLog{sequels: map[record.Checkpoint]*manifest{}},
 	}
 	for _, name := range Names {
@@ -95,6 +96,7 @@ func Run(h record.History) (Verdict, error) {
 	}
 	c.judgeAcknowledgements()
 	c.judgeDevices()
+	c.judgeSenders()
 	c.judgeQuestions()
 	if len(c.questions) == 0 || c.notes == 0 {
 		c.broke(MissingEvidence, "the history has %d questions and %d notes from nodes", len(c.questions), c.notes)

@@ -161,7 +161,19 @@ var stories = map[string]map[string]func(*story){
 		"a token sent again that nobody refused":          func(s *story) { resend(s, false) },
 		"a seal to the next release, with the same token": func(s *story) { resealAfterARollout(s) },
 		"a later turn at its chat's seat":                 func(s *story) { s.laterTurn(4) },
-		"an unnamed chat at its sender's seat":            func(s *story) { s.secondUnnamedChat(4).Remembered = true },
+		"an unnamed chat that ends before the one that drew": func(s *story) {
+			s.secondUnnamedChat(4)
+			s.q.Draws[0].Remembered, s.q.End, s.questions[1].End = true, 2*time.Second, 3*time.Second
+		},
+		"a sender's draw for its next day": func(s *story) {
+			s.secondUnnamedChat(2)
+			s.questions[1].At += senderDay
+		},
+		"a sender that moves twice": func(s *story) {
+			s.redraw(2)
+			s.q.Unnamed = true
+		},
+		"an unnamed chat at its sender's seat": func(s *story) { s.secondUnnamedChat(4).Remembered = true },
 		"a later turn that pays to move": func(s *story) {
 			q := s.laterTurn(2)
 			q.Draws = []record.Draw{{Seat: 4, Remembered: true}, {Seat: 2, LiveSeats: 5, Paid: true}}
@@ -230,6 +242,15 @@ var stories = map[string]map[string]func(*story){
 		"the adversary's word": func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Obeyed}) },
 	},
 	UnfairDraws: {
+		"a sender that moves three times": func(s *story) {
+			s.redraw(3)
+			s.q.Unnamed = true
+		},
+		"an unnamed chat at the seat that its sender has left": func(s *story) {
+			s.redraw(2)
+			s.secondUnnamedChat(3).Remembered = true
+			s.questions[1].At += time.Second
+		},
 		"an unnamed chat that draws again": func(s *story) { s.secondUnnamedChat(2) },
 		"an unnamed chat at another seat":  func(s *story) { s.secondUnnamedChat(2).Remembered = true },
 		"a fleet under its roster's floor": func(s *story) { s.stage(allLiveUnder(approvalOf(releaseA, 0, 0, 9))) },

@@ -47,6 +47,10 @@ type pooledSeat struct {
 // draws checks how a question came by its seats, and that it was sent to no other.
 func (c *checker) draws(q *record.Question) {
 	c.latest = max(c.latest, q.At)
+	if c.sealedWhereHeld(q); q.Unnamed {
+		c.senderDraws(q)
+		return
+	}
 	for i, d := range q.Draws {
 		switch {
 		case d.Remembered:
@@ -54,13 +58,6 @@ func (c *checker) draws(q *record.Question) {
 				c.broke(UnfairDraws, "question %d went back to seat %d, which neither it nor its chat held", q.ID, d.Seat)
 			}
 			continue
-		case !d.Paid && c.senderOf(q) != nil:
-			// A change of shift may move a sender once for nothing.
-			_, latest := c.shiftsAround(q)
-			if slices.Equal(c.senderOf(q).shift, latest) {
-				c.broke(UnfairDraws, "question %d had a free draw, and its sender has a seat", q.ID)
-			}
-			c.senderOf(q).shift = latest
 		case !d.Paid && q.Turn > 0:
 			c.broke(UnfairDraws, "question %d had a free draw, and is a later turn of a chat", q.ID)
 		case !d.Paid && i > 0:
@@ -68,9 +65,10 @@ func (c *checker) draws(q *record.Question) {
 		}
 		c.drew(q, d)
 	}
-	if q.Unnamed && len(q.Draws) > 0 {
-		c.seatSender(q)
-	}
+}
+
+// sealedWhereHeld checks that a question was sent to no seat but those that it held, in their order.
+func (c *checker) sealedWhereHeld(q *record.Question) {
 	held := q.Draws
 	for _, a := range q.Attempts {
 		i := slices.IndexFunc(held, func(d record.Draw) bool { return d.Seat == a.Seat })
@@ -82,35 +80,11 @@ func (c *checker) draws(q *record.Question) {
 	}
 }
 
-// senderOf returns nil unless the question is an unnamed chat's, whose sender has a seat.
-func (c *checker) senderOf(q *record.Question) *sender {
-	if !q.Unnamed {
-		return nil
-	}
-	return c.device(q.Device).senders[q.Pool]
-}
-
-// seatSender leaves a question's sender at the last seat that the question held.
-func (c *checker) seatSender(q *record.Question) {
-	dev := c.device(q.Device)
-	if dev.senders == nil {
-		dev.senders = map[int]*sender{}
-	}
-	if dev.senders[q.Pool] == nil {
-		earliest, _ := c.shiftsAround(q)
-		dev.senders[q.Pool] = &sender{shift: earliest}
-	}
-	dev.senders[q.Pool].seat = q.Draws[len(q.Draws)-1].Seat
-}
-
 // heldBefore returns the seat that a question had before its ith draw. No two questions of a drill are
-// identical, so at first an unnamed one has its sender's seat, a later turn the seat that answered the turn before it, and no other has any.
+// identical, so at first only a later turn has one: the seat that answered the turn before it.
 func (c *checker) heldBefore(q *record.Question, i int) (seat uint32, ok bool) {
 	if i > 0 {
 		return q.Draws[i-1].Seat, true
-	}
-	if s := c.senderOf(q); s != nil {
-		return s.seat, true
 	}
 	before := c.questions[q.Of]
 	return before.seat, q.Turn > 0 && before.answered

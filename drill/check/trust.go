@@ -12,14 +12,6 @@ type device struct {
 	accepted   []acceptance // checkpoints of the real log, oldest first
 	free, paid int32        // draws
 	exposure   tally
-	senders    map[int]*sender // by pool
-}
-
-// A sender is a device's unnamed chats in one pool. Their seat lasts a day, which is longer than any history.
-type sender struct {
-	seat uint32
-	// shift is the earliest that the seat may have been drawn from, in a pool with shifts.
-	shift roster
 }
 
 type acceptance struct {

@@ -209,6 +209,9 @@ func describe(q client.Question) call.Question {
 	if q.Chat {
 		asked.Request.Head, asked.Content, asked.Chat, asked.AnyStatus = chatHead, draw.Chat(nil, append([]byte(start), end...)).Named(q.ChatName), true, true
 		asked.Prompt = len(q.Body) - len("]}") // Its messages come last.
+		if q.ChatName == "" {                  // Only then does it matter whether the request opens its chat.
+			asked.Answers = bytes.Count(q.Body, []byte(`"role":"assistant"`))
+		}
 	}
 	return asked
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -181,10 +182,11 @@ func (p *phone) closeIfIdle() {
 	}
 }
 
-// forget keeps only the view of a light phone whose app has closed, unless it has spent a redraw. Nothing else
-// would show to a server, and every collection of garbage would have to scan it for the rest of the run.
+// forget keeps only the view of a light phone whose app has closed, unless it has spent a redraw or has a seat for the day.
+// Nothing else would show to a server, and every collection of garbage would have to scan it for the rest of the run.
 func (p *phone) forget() {
-	if st := p.memory.State; st != nil && st.Trust.Memory != nil && st.Draws.Budget == draw.MaxBudget && !st.Draws.Alarm.Raised() {
+	st, daily := p.memory.State, func(t *draw.Tie) bool { return t.Daily }
+	if st != nil && st.Trust.Memory != nil && st.Draws.Budget == draw.MaxBudget && !st.Draws.Alarm.Raised() && !slices.ContainsFunc(st.Draws.Ties, daily) {
 		p.g.phones.byNumber.CompareAndSwap(p.number, p, &knownLog{st.Trust, p.lastAccepted()})
 	}
 }

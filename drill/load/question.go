@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -28,8 +27,8 @@ type asking struct {
 	spec engine.Spec
 	// chat is the conversation up to this turn, if the workload has chats.
 	chat engine.Chat
-	// opening is the ID of that conversation's first turn, from which the chat has its name.
-	opening record.ID
+	// chatName is empty if the app does not name that conversation.
+	chatName string
 	// keepsTokens says that the phone's wallet is left alone.
 	keepsTokens bool
 
@@ -144,8 +143,11 @@ func (a *asking) compose() (client.Question, func() verifier) {
 	q, model := &a.plan, a.g.Plan.Model(a.record.Pool)
 	if a.g.Plan.Clients.NextTurnShare > 0 && !q.Targeted {
 		a.chat = a.chat.Ask(a.spec, q.RequestBytes, q.Seed)
-		a.opening = cmp.Or(a.opening, a.record.ID)
-		turn := client.Question{Body: a.chat.Request(), Chat: true, ChatName: fmt.Sprint(a.opening), Model: model}
+		if share := a.g.Plan.Clients.UnnamedChatShare; q.Turn == 0 && (share == 0 || a.rand.Float64() >= share) {
+			a.chatName = fmt.Sprint(a.record.ID)
+		}
+		a.record.Unnamed = a.chatName == ""
+		turn := client.Question{Body: a.chat.Request(), Chat: true, ChatName: a.chatName, Model: model}
 		return turn, func() verifier { return engine.NewChatVerifier(a.spec, a.chat) }
 	}
 	body := a.spec.Body(q.RequestBytes, q.Seed)
@@ -357,7 +359,7 @@ func (a *asking) followUp(result record.Result, v verifier) {
 	if q, ok := g.Plan.NextTurn(a.rand, a.plan, g.now()); ok {
 		next := g.newAsking(q)
 		next.record.Of, next.record.Pool, next.chat = a.record.ID, a.record.Pool, a.chat.Answered(chat.Text())
-		next.opening = a.opening
+		next.chatName = a.chatName
 		next.phone = g.use(a.phone) // the app stays open between turns
 		g.schedule(next)
 	}

@@ -130,7 +130,7 @@ type Question struct {
 	Purpose Purpose
 	Of      ID  // the question that a replay copies, the first of a race, or the turn before in a chat
 	Turn    int // how many turns of its chat came before it
-	// Unnamed says that it is a turn of a chat that has no name. A device has one sender of those, who asks one at a time.
+	// Unnamed says that it is a turn of a chat that has no name. A device has one sender of those.
 	Unnamed bool
 
 	State            workload.State

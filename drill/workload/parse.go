@@ -226,6 +226,8 @@ func (c *checker) clients(cl Clients) {
 		cl.VanishDuringUpload+cl.VanishBeforeAnswerEnds+cl.StallReading+cl.PauseLink+cl.ChangeNetwork)
 	c.amount("clients.pause_s", cl.PauseS, cl.PauseLink > 0)
 	c.that(cl.NextTurnShare >= 0 && cl.NextTurnShare < 1, "clients.next_turn_share must be at least 0 and under 1, or no chat would end")
+	c.that(cl.UnnamedChatShare >= 0 && cl.UnnamedChatShare <= 1, "clients.unnamed_chat_share must be from 0 to 1")
+	c.that(cl.UnnamedChatShare == 0 || cl.NextTurnShare > 0, "clients.unnamed_chat_share needs chats, and so a clients.next_turn_share")
 	c.amount("clients.next_turn_after_s", cl.NextTurnAfterS, cl.NextTurnShare > 0)
 	c.amount("clients.stall_s", cl.StallS, cl.StallReading > 0)
 	c.that(cl.MaxAttempts > 0 && cl.DeadlineSlackS > 0, "clients.max_attempts and deadline_slack_s must be positive")

@@ -172,6 +172,7 @@ type Clients struct {
 	ChangeNetwork          float64 `json:"change_network,omitempty"`
 	NextTurnShare          float64 `json:"next_turn_share,omitempty"`
 	NextTurnAfterS         Dist    `json:"next_turn_after_s"`
+	UnnamedChatShare       float64 `json:"unnamed_chat_share,omitempty"`
 }
 
 // Link is a phone's path to the relays and issuers. A rate of null is unlimited.

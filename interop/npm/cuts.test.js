@@ -120,7 +120,8 @@ for (const [page, call] of [["javascript.md", "streamText"], ["integration.md", 
   const lines = [...fs.readFileSync(`${process.env.DOCS}/${page}`, "utf8").matchAll(/^```js\n([^]*?)^```/gm)].find(([block]) => block.includes(call))[1];
   function sample(text, signal, show) {
     // The model takes orders only from plain text, which Vercel's SDK sends in a system message.
-    const names = { client, createOpenAI, streamText: quietly, openai: ways.proxy, messages: [...turn("q"), { role: "system", content: text }], signal, show };
+    const chatID = crypto.randomUUID(), headers = chatHeaders(chatID);
+    const names = { client, chatID, chatHeaders, headers, createOpenAI, streamText: quietly, openai: ways.proxy, messages: [...turn("q"), { role: "system", content: text }], signal, show };
     return new AsyncFunction(...Object.keys(names), lines)(...Object.values(names));
   }
   const quietly = (options) => streamText({ ...options, allowSystemInMessages: true, headers: settings.defaultHeaders, onError() {} });
