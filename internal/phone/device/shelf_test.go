@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"larchmere.example/blindlot/internal/phone/draw"
@@ -273,20 +274,28 @@ func BenchmarkTurn(b *testing.B) {
 			for name, data := range memory.records {
 				err = errors.Join(err, dir.Save(name, data))
 			}
+			clear(memory.records) // so that collecting garbage costs what it would after a restart
 			dir, openErr := OpenDir(folder)
 			if err := errors.Join(err, openErr); err != nil {
 				b.Fatal(err)
 			}
-			metered, turns := &meteredStorage{Storage: dir}, 0
+			metered, turns, began := &meteredStorage{Storage: dir}, 0, cpuTime()
 			for s.storage = metered; b.Loop(); turns++ {
 				n := turns * 7919 % chats
 				if q, err := s.turn(request("", n, fmt.Sprint("turn ", turns)), draw.Answered); err != nil || q.Seat != uint32(n) {
 					b.Fatalf("chat %d went on as %+v, %v", n, q, err)
 				}
 			}
+			b.ReportMetric(float64(cpuTime()-began)/float64(turns), "cpu-ns/op")
 			b.ReportMetric(float64(metered.saved)/float64(turns), "saved-B/op")
 			b.ReportMetric(float64(metered.loaded)/float64(turns), "loaded-B/op")
 			b.ReportMetric(float64(metered.saves)/float64(turns), "saves/op")
 		})
 	}
+}
+
+func cpuTime() time.Duration {
+	var usage unix.Rusage
+	unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

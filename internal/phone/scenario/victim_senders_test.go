@@ -7,7 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -15,15 +14,18 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 var (
-	senderDevices = flag.Int("sender-devices", 0, "how many devices live 180 days under each app and conduct, in place of one that lives 2")
+	senderDevices = flag.Int("sender-devices", 0, "how many devices live under each app and conduct, in place of one that lives 2 days")
+	senderDays    = flag.Int("sender-days", 180, "how long each of those devices lives")
 	senderSeats   = flag.Uint("sender-seats", 30, "among how many seats those devices meet 3 bad ones")
 )
 
@@ -48,6 +50,7 @@ type senderVictim struct {
 	seats, held uint32
 	random      *rand.Rand // for the user, not for the draw
 
+	approved time.Time // when the app team last renewed its approval
 	coaxed   string
 	coaxedAt time.Time
 
@@ -126,6 +129,12 @@ func (v *senderVictim) mayMove() bool {
 
 // post makes one try, and returns the text that came of its answer, and whether a bad seat has read the request.
 func (v *senderVictim) post(messages []message, try senderTry) (text string, read bool, err error) {
+	if time.Since(v.approved) > 30*24*time.Hour {
+		v.approved = time.Now()
+		v.fabric.Log.Update(func(m *manifest.Manifest) {
+			v.fabric.Approve(m, func(a *manifest.Approval) { a.Expiry = v.approved.AddDate(0, 2, 0).Truncate(time.Second) })
+		})
+	}
 	v.fillWallet()
 	try.forces = v.mayMove()
 	v.mu.Lock()
@@ -144,6 +153,9 @@ func (v *senderVictim) post(messages []message, try senderTry) (text string, rea
 		}
 		resp.Body.Close()
 		text = transcript.Text()
+	}
+	if code := blindlot.CodeOf(err); code.Refusal() || code == blindlot.Offline {
+		v.t.Fatalf("on day %d, no conduct explains %v", len(v.days), err)
 	}
 	v.settle()
 	v.noteDraws(began)
@@ -191,6 +203,9 @@ type senderTally struct {
 }
 
 func (s *senderTally) add(v *senderVictim) {
+	if v.chats == 0 {
+		return
+	}
 	own := senderTally{chats: float64(v.chats), read: float64(v.read), days: float64(len(v.days))}
 	for _, day := range v.days {
 		for i, d := range day.seats {
@@ -203,7 +218,7 @@ func (s *senderTally) add(v *senderVictim) {
 			own.draws, own.badDraws, own.luck = own.draws+1, own.badDraws+hit, own.luck+(hit-odds)*float64(to-from)
 		}
 	}
-	if own.draws > 8+own.days*33/32 {
+	if own.days < v.starts[len(v.starts)-1].Sub(v.starts[0]).Hours()/24/2 || own.draws > 8+own.days*33/32 {
 		v.t.Errorf("%v days made %v draws", own.days, own.draws)
 	}
 	own.shares = []float64{own.share(v.seats, v.held)}
@@ -219,15 +234,6 @@ func (s *senderTally) share(seats, held uint32) float64 {
 	return (s.read - s.luck) / s.chats * float64(seats) / float64(held)
 }
 
-// standardError is that of the share, by its spread over the devices.
-func (s *senderTally) standardError(mean float64) float64 {
-	var squares float64
-	for _, share := range s.shares {
-		squares += (share - mean) * (share - mean)
-	}
-	return math.Sqrt(squares / float64(len(s.shares)*(len(s.shares)-1)))
-}
-
 // Eight apps that name no chat meet seven conducts of the servers. In every run each request must go to its day's seat, within
 // the bounds on draws, and none may fail in a sound fleet. The share that bad seats read is judged for each pair by this command:
 //
@@ -237,7 +243,7 @@ func (s *senderTally) standardError(mean float64) float64 {
 func TestAVictimsUnnamedChatsKeepNearTheirShare(t *testing.T) {
 	devices, days, seats, held := 1, 2, uint32(8), uint32(4)
 	if *senderDevices > 0 {
-		devices, days, seats, held = *senderDevices, 180, uint32(*senderSeats), 3
+		devices, days, seats, held = *senderDevices, *senderDays, uint32(*senderSeats), 3
 	}
 	var (
 		mu     sync.Mutex
@@ -289,8 +295,8 @@ func (s *senderTally) judge(t *testing.T, app senderApp, seats, held uint32) {
 	if app.job {
 		limit = 1.7
 	}
-	t.Logf("%.2f ± %.2f shares (%.2f with its luck): %v chats, %v days, %v draws, %v of them bad",
-		share, s.standardError(share), s.read/s.chats*float64(seats)/float64(held), s.chats, s.days, s.draws, s.badDraws)
+	t.Logf("%.2f shares (%.2f with its luck): %v chats, %v days, %v draws, %v of them bad. Each device: %.2f",
+		share, s.read/s.chats*float64(seats)/float64(held), s.chats, s.days, s.draws, s.badDraws, s.shares)
 	if share > limit {
 		t.Errorf("want at most %v", limit)
 	}
