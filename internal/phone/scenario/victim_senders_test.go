@@ -265,7 +265,11 @@ func TestAVictimsUnnamedChatsKeepNearTheirShare(t *testing.T) {
 				t.Parallel()
 				var pair senderTally
 				t.Cleanup(func() { pair.judge(t, app, seats, held) })
-				for device := range devices {
+				lives := devices
+				if app.hi && *senderDevices > 0 {
+					lives *= 10 // since only one of its chats in ten counts
+				}
+				for device := range lives {
 					t.Run(fmt.Sprint(device), func(t *testing.T) {
 						simulateChats(t, int(seats), func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 							v := &senderVictim{phone: p, app: app, conduct: conduct, seats: seats, held: held, random: rand.New(rand.NewPCG(uint64(8*a+c), uint64(device)))}
