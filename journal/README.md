@@ -48,6 +48,9 @@ So are its paths and the names of its tests: older entries come from before the 
 - [sdks-that-lose-errors](sdks-that-lose-errors.md): Making OpenAI's SDK for JavaScript throw, with no change to the app
 - [phone-simulation](phone-simulation.md): A simulation of the phone among regions
 - [unnamed-chats](unnamed-chats.md): No rule for unnamed chats keeps every promise
+- [senders-seats](senders-seats.md): One seat a day for each sender's unnamed chats
+- [senders-queue](senders-queue.md): A batch job at one seat, and its cache
+- [shelf](shelf.md): 200,000 open chats on one client
 
 ## A question's path
 

@@ -1,5 +1,7 @@
 # How a phone knows that a request continues a chat
 
+[One seat a day for each sender](senders-seats.md) has since replaced the matching of words that this entry describes.
+
 ## The problem
 
 Each turn of a chat carries all earlier turns. With a draw for each turn, a first message met 19.9 seats in 20 turns, so 3 seats of 2,000 read 2.95% of chats

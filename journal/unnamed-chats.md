@@ -1,5 +1,7 @@
 # No rule for unnamed chats keeps every promise
 
+[One seat a day for each sender](senders-seats.md) has since replaced the matching of words that this entry describes.
+
 ## The problem
 
 Identical openings go to one seat while the last is unanswered, since each may be its retry. A seat that breaks them all off is so sent one chat after another, and [keeps the first that goes on](bugs/seat-collects-openings.md).

@@ -1,0 +1,45 @@
+# 200,000 open chats on one client
+
+**The problem.** The state remembered 4,096 chats, and forgot those of one turn first. So once a proxy had served that many chats of two turns in an hour, every turn of each new chat drew a new seat, in silence:
+two named chats of 20 turns were read by 7 to 12 seats of 12. A turn also parsed and stored the whole table, and one sender's 4,096 stopped requests made every other's new chats wait.
+
+| Option | Why not |
+|---|---|
+| Forget the longest idle chat | It cured that run, and still draws again in silence at a higher rate |
+| Let the one record grow | 31 MB, stored twice in each turn |
+| A log of changes, with an index in memory | `Storage` can only replace a record, and another process may have written since. A new process would read all of it |
+| Derive the seat from the name, and store nothing | Each change of the manifest becomes a free move, which the operator chooses |
+| A record for each chat | `Storage` can neither list nor delete |
+| **4,096 pages, by keyed digest, beside the state** | Chosen |
+
+The state keeps the ties in flight and the last 64 others, so a phone never has a page. A change first reads the pages of its own request, and afterwards moves up to four idle ties out.
+Pages are saved before the state, and the state's copy outranks a page's. So a crash between the saves loses nothing, with no transaction.
+
+For that, each tie needed one key. A tie once held a chat with its unanswered requests, and was found by either. Now a chat and each request have their own, and so chats with a stopped turn can be shelved too.
+A request's page also goes by its sender. Otherwise all users' unanswered "Hi" would fill one page, and its refusal would confirm a guess.
+
+A page admits 256 ties, and a sender only while it has fewer there than are free. So one sender gets half, and each later one half of the rest. Only new chats are refused.
+
+## Measured
+
+`BenchmarkTurn` in package `device`: a later turn's two changes of the state, in a real folder that has just been opened again. The chats take turns, and a tenth have a stopped request. The machine was very busy, so the times are mostly waits for its disk and cores.
+
+| Open chats | Time | Saved | Loaded | Saves |
+|---|---|---|---|---|
+| 1 | 11 ms | 0.8 KB | 0.8 KB | 2 |
+| 50 | 11 ms | 16 KB | 16 KB | 2 |
+| 1,000 | 28 ms | 21 KB | 21 KB | 3.1 |
+| 20,000 | 26 ms | 21 KB | 25 KB | 3.1 |
+| 200,000 | 28 ms | 30 KB | 63 KB | 3.1 |
+
+CPUROWS
+The cost is bounded, and not quite flat: a page holds 54 ties at 200,000 chats, and at most about 256.
+
+The chats' secrets in memory had the same fault of cost: each turn scanned all 4,096, up to three times. They are now found by caller, and kept in order of age.
+
+## What the tests found, and what is left
+
+- A test plays random requests on a device with a shelf and on one without. They differed: a chat on the shelf stays where it is if another chat moves the request that they share, and has it answered. That shows it to fewer seats, so it was left.
+- No manifest is applied to a tie on the shelf. Its ten minutes of being barred start again, and it pays for following a scarce release when it is recalled.
+- A page is cleared of ended ties only when it is next written.
+- In a browser each lock reads every record, so the cost there does grow with the pages. No browser is expected to hold thousands of open chats.
