@@ -25,11 +25,24 @@ With the redraws that other calls earn, a sender's share would be 1.6 to 5.2. So
 
 ## On the real client
 
-`TestAVictimsUnnamedChatsKeepNearTheirShare` plays the same apps and conducts on the public client, over real relays, gateways and nodes on a simulated clock. A day costs 0.2 to 2 s of CPU.
+`TestAVictimsUnnamedChatsKeepNearTheirShare` plays the same apps and conducts on the public client, over real relays, gateways and nodes on a simulated clock. A day costs 0.1 to 2 s of CPU.
 The model needed 150,000 chats a cell for a noise under 0.1, which is out of reach. So the test takes each draw's luck off: the chats that were yet to begin in its day, times how far its outcome was from its odds.
 That has a mean of zero for uniform draws, which the test checks apart, and leaves only the noise of what the servers add.
 
-RESULTS
+One device of 180 days for each pair, and ten for "Hi", with 3 bad seats of 30. That took an hour of CPU. The model's 3 of 100 would add up to 8% to what lies above 1, and need three times the days.
+
+| App | None | Forced moves | Flaky | Broken openings | Coaxing | Cut answers | Only bad seats answer |
+|---|---|---|---|---|---|---|---|
+| Plain | 1.00 | 1.04 | 1.00 | 1.00 | 1.01 | 1.03 | 1.17 |
+| Fixed "Hi" | 1.00 | 1.04 | 1.01 | 0.69 | 1.01 | 1.06 | 1.18 |
+| Button | 1.00 | 1.04 | 1.01 | 1.01 | 1.00 | 1.01 | 1.15 |
+| Window | 1.00 | 1.07 | 1.00 | 1.00 | 1.00 | 1.04 | 1.25 |
+| Notes | 1.00 | 1.05 | 1.01 | 1.00 | 1.02 | 1.04 | 1.14 |
+| Edits | 1.00 | 1.07 | 1.00 | 1.00 | 1.01 | 1.03 | 1.20 |
+| Agent | 1.04 | 1.15 | 1.09 | 1.03 | 1.09 | 1.08 | 1.15 |
+| Job | 1.00 | 1.04 | 1.00 | 1.00 | 1.00 | **1.70** | **1.79** |
+
+One device is too few where the servers add much. The two in bold failed the limit of 1.7, and had drawn 28 and 23 bad seats where 17 and 19 were due. "Hi" first failed too, with 1.29 on one device and 83 chats that counted.
 
 ## What went wrong, and what was decided on the way
 

@@ -22,17 +22,17 @@ A page admits 256 ties, and a sender only while it has fewer there than are free
 
 ## Measured
 
-`BenchmarkTurn` in package `device`: a later turn's two changes of the state, in a real folder that has just been opened again. The chats take turns, and a tenth have a stopped request. The machine was very busy, so the times are mostly waits for its disk and cores.
+`BenchmarkTurn` in package `device`: a later turn's two changes of the state, in a real folder that has just been opened again. The chats take turns, and a tenth have a stopped request. One run of 500 turns, on a very busy machine. CPU includes the kernel's.
 
-| Open chats | Time | Saved | Loaded | Saves |
-|---|---|---|---|---|
-| 1 | 11 ms | 0.8 KB | 0.8 KB | 2 |
-| 50 | 11 ms | 16 KB | 16 KB | 2 |
-| 1,000 | 28 ms | 21 KB | 21 KB | 3.1 |
-| 20,000 | 26 ms | 21 KB | 25 KB | 3.1 |
-| 200,000 | 28 ms | 30 KB | 63 KB | 3.1 |
+| Open chats | CPU | Time | Saved | Loaded | Saves |
+|---|---|---|---|---|---|
+| 1 | 0.6 ms | 1.3 ms | 0.8 KB | 0.8 KB | 2 |
+| 50 | 0.7 ms | 1.7 ms | 16 KB | 16 KB | 2 |
+| 1,000 | 4.0 ms | 12 ms | 21 KB | 21 KB | 3.1 |
+| 20,000 | 2.9 ms | 6.8 ms | 22 KB | 25 KB | 3.1 |
+| 200,000 | 4.1 ms | 9.5 ms | 30 KB | 64 KB | 3.1 |
 
-CPUROWS
+The step past 64 chats is the third save, which makes a new file. After 4,096 finished chats, the two named chats above now keep one seat each.
 The cost is bounded, and not quite flat: a page holds 54 ties at 200,000 chats, and at most about 256.
 
 The chats' secrets in memory had the same fault of cost: each turn scanned all 4,096, up to three times. They are now found by caller, and kept in order of age.

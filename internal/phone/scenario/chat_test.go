@@ -166,23 +166,27 @@ func TestRoundTripsOfALaterTurn(t *testing.T) {
 }
 
 func TestABundleServesOneChatOnly(t *testing.T) {
-	simulateChats(t, 1, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		var bundles atomic.Int32
-		f.Gateway = func(r fabrictest.Request) error {
-			if !r.Sealed {
-				bundles.Add(1)
-			}
-			return nil
-		}
-		for i := range 3 {
-			c := p.chat()
-			c.mustSay(fmt.Sprint("chat ", i))
-			c.mustSay("and then")
-		}
-		if bundles.Load() != 3 {
-			t.Errorf("three chats on one seat fetched %d bundles", bundles.Load())
-		}
-	})
+	for naming, open := range map[string]func(*phone) *conversation{"named": (*phone).chat, "unnamed": (*phone).unnamedChat} {
+		t.Run(naming, func(t *testing.T) {
+			simulateChats(t, 1, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				var bundles atomic.Int32
+				f.Gateway = func(r fabrictest.Request) error {
+					if !r.Sealed {
+						bundles.Add(1)
+					}
+					return nil
+				}
+				for i := range 3 {
+					c := open(p)
+					c.mustSay(fmt.Sprint("chat ", i))
+					c.mustSay("and then")
+				}
+				if bundles.Load() != 3 {
+					t.Errorf("three chats on one seat fetched %d bundles", bundles.Load())
+				}
+			})
+		})
+	}
 }
 
 // The gateway is hostile, and goes on serving the revoked release.

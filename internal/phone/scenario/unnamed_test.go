@@ -174,26 +174,6 @@ func TestASendersOpeningWaitsOutALoggedRestart(t *testing.T) {
 	})
 }
 
-func TestEachOfASendersOpeningsHasABundleOfItsOwn(t *testing.T) {
-	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		var bundles atomic.Int32
-		f.Gateway = func(r fabrictest.Request) error {
-			if !r.Sealed {
-				bundles.Add(1)
-			}
-			return nil
-		}
-		for i := range 3 {
-			c := p.unnamedChat()
-			c.mustSay(fmt.Sprint("chat ", i))
-			c.mustSay("and then")
-		}
-		if bundles.Load() != 3 {
-			t.Errorf("three chats fetched %d bundles", bundles.Load())
-		}
-	})
-}
-
 func TestAPreparedOpeningAtItsSendersSeatTakesOneTrip(t *testing.T) {
 	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		overLink(f, nil)
