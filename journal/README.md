@@ -40,6 +40,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [proxy](proxy.md): Whose proxy it is, and the Responses API
 - [streams-over-http-1.0](streams-over-http-1.0.md): The proxy streams only to callers that can see a cut
 - [proxy-media](proxy-media.md): Photos through the proxy
+- [cleaning-inside](cleaning-inside.md): Cleaning copies only what it has understood
 - [apps](apps.md): Kotlin, installing, and relays that only forward
 - [webassembly](webassembly.md): The client in browsers and Node.js
 - [sleep](sleep.md): An answer that outlasts its app's sleep

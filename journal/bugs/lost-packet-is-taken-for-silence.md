@@ -22,4 +22,4 @@ The old fault is no worse than that, so we undid the change. A whole fix must co
 **Still open.** All three steps. Two other things also start the second.
 The script's link hands over a relay's batch of seven datagrams at once, after a true gap of 1.1 s. And in the run that failed, a hedge had been sent before the first chunk, and took the answer over from a copy that was arriving.
 We tried no fix for those. More patience would delay every resume after a relay's death, and a longer hold at the node would keep users' answers for longer than is promised.
-`held.TestKnownIssueAnAnswerIsForgottenWhileItsPhoneIsStillFetchingIt` is expected to fail.
+[A resume that has got further now keeps the answer](../full-memories.md).

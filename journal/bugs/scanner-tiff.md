@@ -8,4 +8,4 @@
 
 **Fix.** They are kept, with the other fields that say how to draw samples. Metadata in an embedded JPEG is blanked where it stands, since tables may be pointed to inside it. A TIFF with no pixels left is refused. No real scanner's file was at hand: the test builds one by the standard.
 
-**Test.** `photo.TestAScannersTIFFKeepsItsTables`.
+**Test.** `photo.TestAScannersOldJPEGIsRefusedAndAThumbnailGoes`, since such files are [now refused](../cleaning-inside.md).

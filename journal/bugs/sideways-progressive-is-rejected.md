@@ -9,4 +9,4 @@
 **Fix.** None. An attempt rewrote the restart interval before each scan of brightness alone, to the quarter that the decoder counts by. Both sample files still failed with "bad RST marker":
 the decoder also counts the blocks that pad the picture, which such a scan lacks, and an interval of 42 has no quarter. A fix needs another decoder.
 
-**Test.** `model.TestKnownIssueASidewaysProgressiveJPEGWithRestartMarkersIsRejected`.
+**Test.** `model.TestASidewaysProgressiveJPEGWithRestartMarkersIsRejected`.
