@@ -78,3 +78,19 @@ An earlier run had an answer 24.5 s late, and the ledger was not the cause. Trac
 - A second stand-in ends the first, so issuers refused the key of a view that was seconds old. The phone did not fetch another.
 - A token that the new view had withdrawn counted as an overload. The question paused once more, and for 30 s all the device's pauses were four times as long.
   After an outage of 8 s, 32 questions in 12 breaks were answered over 8.5 s after the shard's return, and the worst after 20 s. With a withdrawn token replaced at once, none was. An issuer's `ledger-unavailable` still counts as an overload: exempting it changed nothing in those runs.
+
+## Tests that were replaced
+
+| Was | Is | Why |
+|---|---|---|
+| `e2e.TestAWholeClusterRestartsWithOldDisks` wanted `token-spent`, and no alert | It wants `token-expired`, fails on any accept, and wants just the alert `stand-in` | It kills every replica together, which is a break |
+| `e2e.TestUpResumesAndLeavesNothingBehind` wanted no alert | It wants just `stand-in` | The same, for its SIGKILL |
+| `e2e.TestTheEpochAfterTwoReplacementsListsBoth` | `TestTwoReplacementsOnCopiedDisksAcceptNothingTwice` | The list is gone. It now checks the tokens themselves |
+| `e2e.TestTheFirstReleaseWaitsForALateLedgerReplica` | `TestALedgerThatStartsAfterTheFirstReleaseHasTheFirstEpoch` | The wait kept a new shard from voiding, and none can now |
+| `e2e.TestTheFirstReleasesClientIsAnsweredThroughAnUpgrade` | `TestAColdUpgradeKeepsEveryTokenAndOldPhones`, and `TestAnUpgradeUnderLoad…` | It ran servers of `65151fa` and `68e117b`. The first release's phone still asks |
+| The tests of gaining pools and a region began on servers of `68e117b`, and one went back to them | They begin on today's, with that release's phone | Servers upgrade through `3c689641`. The known issue of that release's folders went too |
+| `controller.TestAVoidEpochEndsAsSoonAsItsKeysPromiseAllows`, `TestAReplacementIsListedUntilItsShardIsRetired` | `TestThreeBreaksInAKeysFirstHour…`, `TestANewShardThatTakesARetiredNumber…` | No voids, and no list |
+| The tests of fresh checkpoints in `log` and `mirror`; `topology.TestAStandardFleetThatLosesAZoneHasSpendersInTwoOthers` | None. Those that a reclaiming or restored log calls nothing current stay, and `scenario` has one with a break | Their code is gone |
+| Four tests of the controller, and the e2e test of a shard of five, looked at the next token epoch | They look at the one in use | None is mapped ahead |
+
+`e2e.TestEveryReleasesFoldersOpenWhole` now waits for life 1 before it spends, so stored spends must also survive that founding.
