@@ -33,7 +33,9 @@ func phaseDistance(a, b time.Duration) time.Duration {
 // timeAnswer reports false for an answer that failed, or was too short to have a phase.
 func timeAnswer(c *blindlot.Client, text string, start time.Time) (timedAnswer, bool) {
 	body := fmt.Sprintf(`{"stream":true,"messages":[{"role":"user","content":%q}]}`, text)
-	resp, err := c.RoundTrip(must(http.NewRequest(http.MethodPost, "/v1/chat/completions", strings.NewReader(body))))
+	req := must(http.NewRequest(http.MethodPost, "/v1/chat/completions", strings.NewReader(body)))
+	req.Header.Set(blindlot.ChatHeader, text) // so that each question draws a seat
+	resp, err := c.RoundTrip(req)
 	if err != nil {
 		return timedAnswer{}, false
 	}

@@ -101,6 +101,7 @@ func (d demo) converse(ctx context.Context) error {
 func complete(ctx context.Context, client *blindlot.Client, r *chat.Request) (*chat.Completion, error) {
 	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "https://any.invalid"+chat.Path, bytes.NewReader(r.Encode())) // the URL is a constant
 	req.Header.Set("Content-Type", chat.JSONType)
+	req.Header.Set(blindlot.ChatHeader, "the demo's chat")
 	resp, err := client.RoundTrip(req)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package canary
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func Chat(name string, request []byte) (Probe, error) {
 	if err := errors.Join(json.Unmarshal(request, &fields), json.Unmarshal(fields["messages"], &messages)); err != nil {
 		return Probe{}, err
 	}
-	// The mark goes into the chat's opening, or the client would take each request for a turn of one chat.
+	// The mark goes into the chat's opening, so that no two requests are alike.
 	first := slices.IndexFunc(messages, func(m object) bool { return string(m["role"]) == `"user"` })
 	if first < 0 {
 		return Probe{}, errors.New("the request has no message of a user")
@@ -81,6 +82,7 @@ func encode(value any) []byte {
 }
 
 func post(ctx context.Context, client *blindlot.Client, body []byte) error {
+	ctx = blindlot.WithChat(ctx, rand.Text()) // Without names, a day's probes would all go to one seat.
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://blindlot.invalid/v1/chat/completions", bytes.NewReader(body))
 	if err != nil {
 		return err
