@@ -45,11 +45,12 @@ var mayLink = map[string]string{
 	"./cmd/blindlot-node": `base/ node node/ verify/nodeid
 		server/datagram server/dial server/economy server/link server/link/sock server/mtls server/pace server/respond
 		wire/bhttp wire/bhttp/framed wire/chat wire/chunk wire/envelope wire/envelope/ wire/launch wire/nodestate
-		wire/outer wire/photo wire/problem wire/stream wire/timing wire/varint
+		wire/outer wire/photo wire/problem wire/problem/outgoing wire/stream wire/timing wire/timing/servertiming wire/varint
 		github.com/go-json-experiment/json golang.org/x/crypto golang.org/x/sys`,
 	// The relay links nothing that can open a question or read a token.
 	"./cmd/blindlot-relay": `base/ relay relay/ server/ verify/
-		wire/codec wire/handshake wire/joint wire/joint/viewask wire/outer wire/problem wire/refusal wire/timing wire/varint
+		wire/codec wire/handshake wire/joint wire/joint/viewask wire/outer wire/problem wire/problem/outgoing wire/refusal
+		wire/timing wire/timing/servertiming wire/varint
 		github.com/KimMachineGun/automemlimit github.com/beorn7/perks github.com/cespare/xxhash/v2 github.com/munnerz/goautoneg
 		github.com/pbnjay/memory github.com/prometheus/ golang.org/x/ google.golang.org/protobuf`,
 }

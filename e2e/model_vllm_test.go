@@ -23,7 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
-	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 var (
@@ -123,7 +123,7 @@ func outcomeOf(t *testing.T, via http.RoundTripper, fields ...map[string]json.Ra
 	req.Header.Set("Content-Type", chat.JSONType)
 	resp, err := via.RoundTrip(req)
 	if err != nil {
-		return outcome{text: problem.From(err).Error()}
+		return outcome{text: outgoing.Problem(err).Error()}
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
@@ -155,7 +155,7 @@ func outcomeOf(t *testing.T, via http.RoundTripper, fields ...map[string]json.Ra
 		}
 	}
 	if err := lines.Err(); err != nil {
-		return outcome{text: problem.From(err).Error()}
+		return outcome{text: outgoing.Problem(err).Error()}
 	}
 	said := whole.Choice().Message
 	if said.Thought() != "" {

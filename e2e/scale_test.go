@@ -30,7 +30,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 var simulated = flag.Int("platforms", 0, "one-seat platforms to simulate in TestTheControllerAtScale")
@@ -62,7 +62,7 @@ func TestTheControllerAtScale(t *testing.T) {
 		ok(t, config.Load(f.Config(p.Name), &cfg))
 		control := api.NewClient(op.Config.Logs, must(mtls.Load(cfg.TLS)))
 		go func() {
-			for sleep.For(t.Context(), timing.GatewayReport) == nil {
+			for sleep.For(t.Context(), servertiming.GatewayReport) == nil {
 				control.Report(t.Context(), api.Report{Reached: all})
 			}
 		}()

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // useSDK runs one of the uses in js/defaults.js.
@@ -96,7 +97,7 @@ func scripted(t *testing.T) (*blindlot.Client, chan *fabrictest.Question) {
 		switch {
 		case strings.Contains(body, "poison"):
 			q.Reply = bhttp.Response{Status: http.StatusBadRequest, Header: bhttp.Fields{{Name: "content-type", Value: problem.ContentType}}}
-			return write(string(problem.New(problem.Rejected, "no").Body()))
+			return write(string(outgoing.Body(problem.New(problem.Rejected, "no"))))
 		case strings.Contains(body, "json_schema"):
 			said = `{"content":"{\"reasoning\":\"r\",\"advice\":\"Rest.\"}"}`
 		case strings.HasSuffix(body[:strings.Index(body, `],"model"`)], `"role":"user"}`) && strings.Contains(body, `"tools"`):

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // failHonest fails a request for any seat but the adversary's. Each device is
@@ -26,7 +27,7 @@ func (k *attack) failHonest(o *opened) reply {
 		o.sealed(replies.StaleKey([]byte("no bundle"), true)),
 		func() (*http.Response, error) { return nil, syscall.ECONNRESET },
 		func() (*http.Response, error) {
-			return respond(o.req, http.StatusServiceUnavailable, problem.ContentType, problem.From(problem.Overloaded).Body()), nil
+			return respond(o.req, http.StatusServiceUnavailable, problem.ContentType, outgoing.Body(problem.Overloaded)), nil
 		},
 	}
 	if own := int(o.device % uint64(len(excuses)+3)); own < len(excuses) {

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 const (
@@ -26,7 +27,7 @@ func (n *Node) run(ctx context.Context, u *upload, refusedAt nodestate.Load, a *
 	defer a.cancel()
 	defer u.discard()
 	if err := n.admit(ctx, u, refusedAt, a); err != nil {
-		a.decline(problem.From(err))
+		a.decline(outgoing.Problem(err))
 		return
 	}
 	q := u.question()

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 const (
@@ -144,9 +145,9 @@ func (a *answer) conclude(err error) {
 			a.flush(nil, nil)
 		}
 	case a.started:
-		a.fail(nil, problem.From(err).Code)
+		a.fail(nil, outgoing.Problem(err).Code)
 	default:
-		a.sealProblem(problem.From(err))
+		a.sealProblem(outgoing.Problem(err))
 	}
 }
 
@@ -172,7 +173,7 @@ func (a *answer) sealProblem(cause *problem.Error) {
 	}
 	a.head = bhttp.Response{Status: cause.Code.Status(), Header: bhttp.Fields{{Name: "content-type", Value: problem.ContentType}}}
 	a.finished = true
-	a.flush(nil, cause.Body())
+	a.flush(nil, outgoing.Body(cause))
 }
 
 // flush seals what is pending, and then p, as one padded flush.

@@ -6,7 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/launch"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // handOverGrace lets in the questions whose tokens gateways were spending when they heard that the node is stopping.
@@ -38,7 +38,7 @@ func (n *Node) claimParts() {
 
 // recentHandles returns, end to end, the handles of the questions that the seat's next node must leave to this one.
 func (n *Node) recentHandles() (handles []byte) {
-	for _, h := range n.answers.Handles(time.Now().Add(-timing.LateReaderWait), launch.MaxHandles) {
+	for _, h := range n.answers.Handles(time.Now().Add(-servertiming.LateReaderWait), launch.MaxHandles) {
 		handles = append(handles, h[:]...)
 	}
 	return handles

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // A message is the link.Receiver of one stream from a gateway. The stream's first frame
@@ -49,7 +50,7 @@ func (m *message) Data(b *link.Batch, p []byte, last bool) {
 	defer m.mu.Unlock()
 	if err := m.take(b, p, last); err != nil {
 		m.discard()
-		m.reader.refuse(b, problem.From(err))
+		m.reader.refuse(b, outgoing.Problem(err))
 	}
 }
 

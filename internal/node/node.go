@@ -20,7 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/nodestate"
-	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // A Node serves one seat.
@@ -134,7 +134,7 @@ func (n *Node) infer(ctx context.Context, q *Question, a Answer) (err error) {
 		switch {
 		case err == nil:
 			n.answered.Add(1)
-		case ctx.Err() == nil && problem.From(err).Code.Status() >= 500:
+		case ctx.Err() == nil && outgoing.Problem(err).Code.Status() >= 500:
 			n.failed.Add(1)
 		}
 	}()

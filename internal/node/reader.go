@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // maxStall is how long a reader may stay congested. The relay usually gives up on the
@@ -65,7 +66,7 @@ func (r *reader) pump(b *link.Batch, t tick) (sent bool) {
 		out, next, last, err := r.chunks.Read(out, r.next, bulk, time.Now())
 		buf.B = out
 		if err != nil {
-			r.reset(b, problem.From(err))
+			r.reset(b, outgoing.Problem(err))
 		}
 		if next == r.next {
 			break

@@ -28,7 +28,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // memoryPerSession is how much of a cap on memory earns one QUIC connection. That leaves most of it for uploads and garbage.
@@ -87,11 +87,11 @@ type views struct {
 
 // Stands implements front.Views. A slow clock, or fast witnesses, make cosignatures look younger than they are, so the mirror's own count must agree.
 func (v views) Stands(size uint64) bool {
-	return v.VouchedWithin(timing.GuardAge) && stands(v.Latest(), size, v.now())
+	return v.VouchedWithin(servertiming.GuardAge) && stands(v.Latest(), size, v.now())
 }
 
 func stands(s *view.Snapshot, size uint64, now time.Time) bool {
-	return s != nil && mirror.QuorumWithin(s, timing.GuardAge, now) && !s.WithdrawnSince(size)
+	return s != nil && mirror.QuorumWithin(s, servertiming.GuardAge, now) && !s.WithdrawnSince(size)
 }
 
 type relay struct {

@@ -7,7 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 	"larchmere.example/blindlot/internal/wire/varint"
 )
 
@@ -95,7 +95,7 @@ func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
 		a.end(now)
 	}
 	if last && a.named {
-		a.table.expectReader(now.Add(max(timing.LateReaderWait, a.linger)))
+		a.table.expectReader(now.Add(max(servertiming.LateReaderWait, a.linger)))
 	}
 	a.table.expire(now)
 }

@@ -17,7 +17,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // The refusals of a message.
@@ -31,7 +31,7 @@ var (
 )
 
 const (
-	// A question may be resumed resumeBurst times at once, and then once each timing.ResumeGap.
+	// A question may be resumed resumeBurst times at once, and then once each servertiming.ResumeGap.
 	resumeBurst = 10
 	// A resume counts once more for each resumeBytes that it has sent again, up to maxResumeCost.
 	resumeBytes   = 64 << 10
@@ -117,7 +117,7 @@ func (t *Table[W]) obey(r envelope.Resume, now time.Time) (_ *Answer[W], none W,
 		return nil, none, ErrNotHeld
 	}
 	a.counter = r.Counter
-	if a.rested.Sub(now) >= resumeBurst*timing.ResumeGap {
+	if a.rested.Sub(now) >= resumeBurst*servertiming.ResumeGap {
 		return nil, none, ErrTooFast
 	}
 	if a.rested.Before(now) {
@@ -152,7 +152,7 @@ func sizeOf(chunks [][]byte) (size int) {
 // finished answer do not end one another, so this bounds the memory that they hold on their way.
 func (a *Answer[W]) cost(offset uint32) time.Duration {
 	again := sizeOf(a.chunks[offset-a.first : max(a.sent, offset)-a.first])
-	return min(time.Duration(1+again/resumeBytes)*timing.ResumeGap, maxResumeCost)
+	return min(time.Duration(1+again/resumeBytes)*servertiming.ResumeGap, maxResumeCost)
 }
 
 // serves reports whether this is the answer that r names, and has the chunk that r wants.

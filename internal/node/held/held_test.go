@@ -8,7 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 var epoch = time.Unix(1_800_000_000, 0)
@@ -81,7 +81,7 @@ func TestALargeAnswerCannotBeFetchedOverAndOver(t *testing.T) {
 	a.Append(make([]byte, 4<<20), true, epoch)
 	a.Read(nil, 0, 8<<20, epoch)
 	obeyed := 0
-	for at := time.Duration(0); at < 20*time.Second; at += timing.ResumeGap {
+	for at := time.Duration(0); at < 20*time.Second; at += servertiming.ResumeGap {
 		if _, _, err := table.Obey(q.resume(0), epoch.Add(at)); err == nil {
 			obeyed++
 		}

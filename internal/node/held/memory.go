@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 const (
@@ -135,9 +136,9 @@ func (a *Answer[W]) overKept() bool {
 	}
 }
 
-// noteArrivals counts chunks as arrived once a reader has kept up for timing.LateReaderWait since it was given them.
+// noteArrivals counts chunks as arrived once a reader has kept up for servertiming.LateReaderWait since it was given them.
 func (a *Answer[W]) noteArrivals(now time.Time) {
-	if a.unread == 0 && now.Sub(a.markedAt) >= timing.LateReaderWait {
+	if a.unread == 0 && now.Sub(a.markedAt) >= servertiming.LateReaderWait {
 		a.arrived, a.marked, a.markedAt = a.marked, a.read, now
 	}
 }
@@ -145,7 +146,7 @@ func (a *Answer[W]) noteArrivals(now time.Time) {
 // readingTime is how long a phone has to read an ended answer that has all been sent: time for its chunks to cross a slow
 // link, for a pause, and for a resume. The node cannot tell whether a chunk that it sent has arrived.
 func (a *Answer[W]) readingTime() time.Duration {
-	return timing.LateReaderWait + time.Duration(a.size)*time.Second/linkRate
+	return servertiming.LateReaderWait + time.Duration(a.size)*time.Second/linkRate
 }
 
 // retention is the longest that an ended answer is promised.

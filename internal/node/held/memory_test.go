@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 const flushSize = 16 << 10 // which makes one chunk
@@ -48,7 +49,7 @@ func TestAFullTableKeepsWhatItPromised(t *testing.T) {
 		read, ended  bool
 	}{
 		"an open answer":            {read: true, away: timing.ReaderWait},
-		"one that was sent":         {read: true, ended: true, away: timing.LateReaderWait},
+		"one that was sent":         {read: true, ended: true, away: servertiming.LateReaderWait},
 		"one that nobody has read":  {ended: true, away: timing.Retention - time.Second},
 		"one whose phone may sleep": {read: true, ended: true, linger: timing.MaxLinger, away: timing.MaxLinger - time.Second},
 	} {

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/phototest"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 func withPhoto(file []byte, fields string) string {
@@ -147,7 +148,7 @@ func TestACrashSaysThatTheQuestionMayBeSound(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
 		s.answer = func(http.ResponseWriter, *http.Request, string) { s.http.Close() }
 		_, err := put(t, s.Engine, askPath, "q")
-		sent := problem.Parse(http.StatusUnprocessableEntity, problem.From(err).Body())
+		sent := problem.Parse(http.StatusUnprocessableEntity, outgoing.Body(err))
 		if !strings.HasSuffix(sent.Detail, "may well be sound, and can be asked again") {
 			t.Error(sent)
 		}

@@ -22,7 +22,9 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // stepEvery is also the least time between two manifests that no order caused.
@@ -162,7 +164,7 @@ func (l *leader) clock() time.Time { return l.began.Round(0).Add(time.Since(l.be
 func (l *leader) picture(part plan.Part) *health.Picture { return part.Picture(l.watch.picture.Load()) }
 
 func (l *leader) limits(part plan.Part) plan.Limits {
-	drain := l.cfg.Controller.Drain.Or(timing.Drain)
+	drain := l.cfg.Controller.Drain.Or(servertiming.Drain)
 	return plan.Limits{
 		Floor: part.Pool.Floor(), Drain: drain,
 		Restart: l.cfg.Controller.Restart.Or(timing.Restart), Prove: l.cfg.Controller.Prove.Or(drain / 3),
@@ -198,7 +200,7 @@ func (l *leader) obey(ctx context.Context, o order) error {
 
 func (o order) receipt(refusal error) plan.Receipt {
 	if refusal != nil {
-		return plan.Receipt{Order: o.id, Refusal: problem.From(refusal)}
+		return plan.Receipt{Order: o.id, Refusal: outgoing.Problem(refusal)}
 	}
 	reply, _ := json.Marshal(o.reply) // as it will be for the caller
 	return plan.Receipt{Order: o.id, Reply: reply}

@@ -26,7 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // A memoryTerm is a log that takes 20 ms to commit and cosign.
@@ -209,7 +209,7 @@ func TestAWallClockThatStepsBackDelaysNoDrain(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, want := range []api.Absence{api.Draining, api.HeldOut} {
-			time.Sleep(timing.Drain/2 + time.Second)
+			time.Sleep(servertiming.Drain/2 + time.Second)
 			if got := b.describe().NotLive[3]; got != want {
 				t.Errorf("the seat is %q, want %q", got, want)
 			}

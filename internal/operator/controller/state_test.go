@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 func TestOpensStateOfVersion1(t *testing.T) {
@@ -150,7 +151,7 @@ func TestAWayBackThatAnEarlierReleaseGuessedStandsOnlyIfTheSeatsCameFromIt(t *te
 			fleet.Resume(now)
 			for range 1000 {
 				now = now.Add(time.Second)
-				fleet.Step(now, allWell(fleet), plan.Limits{Floor: 4, Drain: timing.Drain, Restart: timing.Restart, Prove: timing.Drain / 3})
+				fleet.Step(now, allWell(fleet), plan.Limits{Floor: 4, Drain: servertiming.Drain, Restart: timing.Restart, Prove: servertiming.Drain / 3})
 			}
 			if p := fleet.Progress(); p == nil || p.Release != (attest.Measurement{'C'}) || p.Phase != api.Done || fleet.Rollout.Most != 1 || p.From != want {
 				t.Errorf("from the %s fleet's %s: %+v", name, source, p)
@@ -185,7 +186,7 @@ func TestFinishesTheRolloutsOfEarlierReleases(t *testing.T) {
 		fleet.Resume(now)
 		for range 120 {
 			now = now.Add(time.Second)
-			fleet.Step(now, allWell(fleet), plan.Limits{Floor: 1, Drain: timing.Drain, Restart: timing.Restart, Prove: timing.Drain / 3})
+			fleet.Step(now, allWell(fleet), plan.Limits{Floor: 1, Drain: servertiming.Drain, Restart: timing.Restart, Prove: servertiming.Drain / 3})
 		}
 		if p := fleet.Progress(); p.Phase != api.Done || p.Moved != 3 || fleet.Rollout.From != 1 || p.From != fleet.Measurement(0) || fleet.Current != 2 {
 			t.Errorf("%s: %+v", name, p)

@@ -9,7 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/nodestate"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // censusLife is how long a census is kept while nothing is known to have changed.
@@ -92,7 +92,7 @@ func (s *seats) reach() (reach hop.Reach) {
 		s.cutOffAt.Store(new(time.Now()))
 		reach = hop.FewNodes
 	}
-	if time.Since(*s.absent.Load()) < timing.LateReaderWait {
+	if time.Since(*s.absent.Load()) < servertiming.LateReaderWait {
 		reach |= hop.Newcomer
 	}
 	return reach

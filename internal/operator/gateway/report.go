@@ -8,11 +8,11 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // lookEvery is how often a gateway looks for a change that is worth an early report.
-const lookEvery = timing.GatewayReport / 3
+const lookEvery = servertiming.GatewayReport / 3
 
 // report tells the controller which seats this gateway reaches, until ctx ends. The controller
 // lists a seat only while most gateways do, since phones reach seats through them alone.
@@ -23,7 +23,7 @@ func (s *seats) report(ctx context.Context, control *api.Client, ledger func() a
 	for sleep.For(ctx, lookEvery) == nil {
 		reached := s.reached()
 		// A gateway that has not tried every seat would report seats as lost that are not.
-		if !s.settled.Load() || reached == sent && time.Since(sentAt) < timing.GatewayReport-lookEvery/2 {
+		if !s.settled.Load() || reached == sent && time.Since(sentAt) < servertiming.GatewayReport-lookEvery/2 {
 			continue
 		}
 		sent, sentAt = reached, time.Now()

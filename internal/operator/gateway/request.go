@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange/replies"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // A request is what every encapsulated request has, and the link.Receiver of what the relay sends. Only its loop may use it.
@@ -102,7 +103,7 @@ func (q *request) startTiming() {
 
 // refuse ends the request with err, sealed if the phone could open that.
 func (q *request) refuse(err error) {
-	cause := problem.From(err)
+	cause := outgoing.Problem(err)
 	q.loop().outcomes.Refused(cause)
 	var n *node
 	if cause.Code == problem.StaleKey && q.seat != nil { // A repeated word has no seat.

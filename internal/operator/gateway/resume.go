@@ -5,6 +5,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // A resume is a message that goes to the node with no envelope.
@@ -87,7 +88,7 @@ func (k *resume) nodeReset(q *request, cause *problem.Error) {
 		err = k.withheld
 		fallthrough
 	default:
-		q.loop().repeats.note(k.name, problem.From(err).Code)
+		q.loop().repeats.note(k.name, outgoing.Problem(err).Code)
 	}
 	if err != nil {
 		q.refuse(err)

@@ -29,6 +29,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -198,7 +199,7 @@ func (f *fleet) newPhone() *phone {
 			}
 			err := f.exchange(r)
 			// The client sends the same request again after a 503, which only a slow ledger may cause here.
-			for tries := 0; tries < 3 && f.delay > 0 && err != nil && problem.From(err).Code.Status() == http.StatusServiceUnavailable; tries++ {
+			for tries := 0; tries < 3 && f.delay > 0 && err != nil && outgoing.Problem(err).Code.Status() == http.StatusServiceUnavailable; tries++ {
 				err = f.exchange(r)
 			}
 			return err

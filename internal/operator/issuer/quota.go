@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -129,7 +130,7 @@ var (
 )
 
 func ledgerFailure(err error) error {
-	return problem.New(problem.LedgerUnavailable, "the quota cannot be charged: %s", problem.From(err).Code)
+	return problem.New(problem.LedgerUnavailable, "the quota cannot be charged: %s", outgoing.Problem(err).Code)
 }
 
 // A search is what one request's own claims have met. It is under the quota's lock.

@@ -25,6 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
@@ -98,11 +99,11 @@ func (s *server) manifest() (*manifest.Manifest, error) {
 func (s *server) serveTokens(w http.ResponseWriter, r *http.Request) {
 	outcome := "ok"
 	if err := s.issue(w, r); err != nil {
-		code := problem.From(err).Code
+		code := outgoing.Problem(err).Code
 		outcome = string(code)
 		switch code {
 		case problem.Unauthorized:
-			s.refusals.WithLabelValues(problem.From(err).Detail).Inc()
+			s.refusals.WithLabelValues(outgoing.Problem(err).Detail).Inc()
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		case problem.QuotaExceeded:
 			now := s.keys.witnessed()

@@ -24,6 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
@@ -189,7 +190,7 @@ func TestRefusalsCostNoQuota(t *testing.T) {
 	good := must(token.NewRequest(publicKey(2), 1)).Body()
 	check := func(name, mediaType, authorization string, body []byte, want problem.Code) {
 		err := problem.Read(f.post(mediaType, authorization, body).Result())
-		if !errors.Is(err, want) || problem.From(err).Detail != "" || f.ledger.calls.Load() > 0 {
+		if !errors.Is(err, want) || outgoing.Problem(err).Detail != "" || f.ledger.calls.Load() > 0 {
 			t.Errorf("%s: %v after %d spends, want %v", name, err, f.ledger.calls.Load(), want)
 		}
 	}

@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // sluggish returns a client of a shard whose replicas take a while over each ballot, and put at most so many
@@ -83,7 +84,7 @@ func offer(c *ledger.Client, spends int) (heard, untried, lost int64, full float
 			switch {
 			case errors.Is(err, problem.TokenSpent):
 				atomic.AddInt64(&heard, 1)
-			case errors.Is(err, ledger.ErrNotTried) && problem.From(err).Code == problem.Overloaded:
+			case errors.Is(err, ledger.ErrNotTried) && outgoing.Problem(err).Code == problem.Overloaded:
 				atomic.AddInt64(&untried, 1)
 			default:
 				atomic.AddInt64(&lost, 1)

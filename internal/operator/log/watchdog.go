@@ -15,7 +15,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 	// callerMemory outlasts the time between any platform's heartbeats.
 	callerMemory = 12 * time.Second
 	// reportMemory outlasts several of a gateway's reports.
-	reportMemory = 3 * timing.GatewayReport
+	reportMemory = 3 * servertiming.GatewayReport
 	// The watchdog looks every watchEvery. It asks its peers how they stand every compareEvery.
 	watchEvery, compareEvery = 250 * time.Millisecond, 2 * time.Second
 	// outheardRounds is how often in a row a peer must hear more before the leader gives way.

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // stopPatience is how long a stopping node may last while it is not finishing answers.
@@ -53,7 +54,7 @@ func lateStay(platformStops, revoked bool) time.Duration {
 	const toExit = 2 * time.Second
 	switch {
 	case platformStops: // Its seats have no node meanwhile, so it does not wait for phones that sleep.
-		return timing.LateReaderWait + toExit
+		return servertiming.LateReaderWait + toExit
 	case revoked:
 		return stopPatience
 	default:

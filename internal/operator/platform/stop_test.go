@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 func TestAStoppingNodeLastsOnlyWhileItFinishesAnswers(t *testing.T) {
@@ -26,9 +27,9 @@ func TestAStoppingNodeLastsOnlyWhileItFinishesAnswers(t *testing.T) {
 func TestOnlyASoundReleaseOnARunningPlatformStaysForSleepers(t *testing.T) {
 	for _, stops := range []bool{false, true} {
 		for _, revoked := range []bool{false, true} {
-			least, most := timing.MaxLinger, timing.MaxLinger+timing.LateReaderWait
+			least, most := timing.MaxLinger, timing.MaxLinger+servertiming.LateReaderWait
 			if stops || revoked {
-				least, most = timing.LateReaderWait, stopPatience
+				least, most = servertiming.LateReaderWait, stopPatience
 			}
 			if stay := lateStay(stops, revoked); stay <= least || stay > most {
 				t.Errorf("stopping: %v, revoked: %v: a vacated node may stay for %v", stops, revoked, stay)

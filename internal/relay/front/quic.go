@@ -20,7 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/handshake"
 	"larchmere.example/blindlot/internal/wire/refusal"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 const (
@@ -58,7 +58,7 @@ func (s *Server) listenQUIC(ctx context.Context, addr string, config *tls.Config
 		return quic.ServerConfig{
 			Config: quic.Config{
 				Limits:      quic.Limits{Window: handshake.Window, Streams: handshake.Streams},
-				IdleTimeout: timing.RelayIdleQUIC, HandshakeTimeout: handshakeTime, Silence: timing.PhoneSilence,
+				IdleTimeout: servertiming.RelayIdleQUIC, HandshakeTimeout: handshakeTime, Silence: servertiming.PhoneSilence,
 			},
 			TLS: config, Admit: h.admit, Accept: h.accept, Secret: s.Secret, MaxConns: maxPerLoop, MaxBuffered: maxBufferedPerLoop,
 		}

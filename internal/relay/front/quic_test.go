@@ -31,7 +31,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 func TestMain(m *testing.M) { world.Main(m) }
@@ -327,7 +327,7 @@ func TestAPhoneThatIsCutOffIsDroppedInTime(t *testing.T) {
 		time.Sleep(3 * trip)
 		b.net.SetPath("phone", simnet.Any, simnet.Path{Cut: true})
 		f.Send(nil, []byte("a"), false)
-		takes(t, timing.PhoneSilence, func() { <-f.gone })
+		takes(t, servertiming.PhoneSilence, func() { <-f.gone })
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/server/link/sock"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // This file holds the rule by which a phone that has gone is dropped over TCP. Package quic applies the same.
@@ -33,12 +33,12 @@ func (s *silence) sweep(now time.Time, wrote bool, hearing func() (last time.Tim
 	if wrote {
 		*s = append(*s, now.Add(-sweepEvery))
 	}
-	if !s.lasts(now, timing.PhoneSilence) {
+	if !s.lasts(now, servertiming.PhoneSilence) {
 		return false
 	}
 	last, trip := hearing()
 	*s = slices.DeleteFunc(*s, func(write time.Time) bool { return !last.Before(write) })
-	return s.lasts(now, min(max(timing.PhoneSilence, silenceTrips*trip), longestSilence))
+	return s.lasts(now, min(max(servertiming.PhoneSilence, silenceTrips*trip), longestSilence))
 }
 
 func (s silence) lasts(now time.Time, d time.Duration) bool { return len(s) > 0 && now.Sub(s[0]) >= d }

@@ -15,7 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 const (
@@ -228,7 +228,7 @@ func (c *conn) serve() {
 // awaitRequest reports whether another request has begun, and can be answered.
 func (c *conn) awaitRequest() bool {
 	for {
-		if c.sock.SetReadDeadline(time.Now().Add(timing.RelayIdleTCP)) != nil {
+		if c.sock.SetReadDeadline(time.Now().Add(servertiming.RelayIdleTCP)) != nil {
 			return false
 		}
 		_, err := c.in.Peek(1)

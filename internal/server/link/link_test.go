@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // connect returns a running link to a server that passes its end to serve.
@@ -214,7 +215,7 @@ func TestAResetCarriesItsCause(t *testing.T) {
 	}))
 	c := newCollector()
 	l.Open(c).Send(nil, []byte("hello"), false)
-	if err := <-c.done; *problem.From(err) != *cause {
+	if err := <-c.done; *outgoing.Problem(err) != *cause {
 		t.Errorf("got %v", err)
 	}
 }

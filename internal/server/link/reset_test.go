@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // A relay writes a refusal on the link's reader, and one of 32 KiB would make it wait.
@@ -16,7 +17,7 @@ func TestTheCauseOfAResetIsBounded(t *testing.T) {
 	}))
 	c := newCollector()
 	l.Open(c).Send(nil, []byte("hello"), false)
-	if cause := problem.From(<-c.done); cause.Code != problem.Busy || len(cause.Body()) > 16<<10 {
-		t.Errorf("got %s, in %d bytes", cause.Code, len(cause.Body()))
+	if cause := outgoing.Problem(<-c.done); cause.Code != problem.Busy || len(outgoing.Body(cause)) > 16<<10 {
+		t.Errorf("got %s, in %d bytes", cause.Code, len(outgoing.Body(cause)))
 	}
 }

@@ -23,7 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // Config is the "mirror" section of a role's config.
@@ -193,7 +193,7 @@ func (m *Mirror) Age() time.Duration {
 	if age, ok := m.confirmed.age(); ok {
 		return age
 	}
-	age := timing.UnconfirmedAge + time.Since(m.started)
+	age := servertiming.UnconfirmedAge + time.Since(m.started)
 	if s := m.Latest(); s != nil {
 		age = max(age, m.env.Now().Sub(s.Time()))
 	}

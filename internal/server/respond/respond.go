@@ -6,19 +6,22 @@ import (
 	"strconv"
 
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // Problem sends err as the response.
-func Problem(w http.ResponseWriter, err error) { ProblemAs(w, problem.From(err).Code.Status(), err) }
+func Problem(w http.ResponseWriter, err error) {
+	ProblemAs(w, outgoing.Problem(err).Code.Status(), err)
+}
 
 // ProblemAs is Problem for a protocol that lays down a status of its own.
 func ProblemAs(w http.ResponseWriter, status int, err error) {
 	w.Header().Set("Content-Type", problem.ContentType)
 	w.WriteHeader(status)
-	_, _ = w.Write(problem.From(err).Body()) // a caller that has gone needs no error
+	_, _ = w.Write(outgoing.Body(err)) // a caller that has gone needs no error
 }
 
-var overloadedBody = problem.From(problem.Overloaded).Body()
+var overloadedBody = outgoing.Body(problem.Overloaded)
 
 // Overloaded refuses a request, and asks for a wait of some seconds.
 func Overloaded(w http.ResponseWriter, wait int) {

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/stream"
 	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
@@ -135,5 +136,5 @@ func (f *Fabric) beforeNode(e *world.Exchange) {
 		copies[0].Cut()
 	}
 	f.mu.Unlock()
-	e.Reset(problem.From(problem.Unavailable))
+	e.Reset(outgoing.Problem(problem.Unavailable))
 }

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -60,8 +61,8 @@ func BundleReply(bundle []byte) []byte { return Reply(http.StatusOK, BundleType,
 
 // Refusal returns the whole reply that carries err.
 func Refusal(err error, unspent bool) []byte {
-	e := problem.From(err)
-	message := Reply(e.Code.Status(), problem.ContentType, unspent, e.Body())
+	e := outgoing.Problem(err)
+	message := Reply(e.Code.Status(), problem.ContentType, unspent, outgoing.Body(e))
 	if len(message) > ReplySize { // its size would show
 		return Refusal(e.Bare(), unspent)
 	}

@@ -7,7 +7,6 @@ package problem
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -118,62 +117,39 @@ func (e *Error) Bare() *Error {
 	return &Error{Code: e.Code}
 }
 
-// From returns the Error to send for err. An error that has no code becomes
-// Internal, and its text stays behind.
-func From(err error) *Error {
-	if e, ok := errors.AsType[*Error](err); ok {
-		return e
-	}
-	if code, ok := errors.AsType[Code](err); ok {
-		return &Error{Code: code}
-	}
-	return &Error{Code: Internal}
-}
-
 // ContentType is the media type of a problem document.
 const ContentType = "application/problem+json"
 
 const (
-	typePrefix = "urn:blindlot:problem:"
-	// ohttpKeyType is the type that RFC 9458 registers for an unknown key.
-	ohttpKeyType = "https://iana.org/assignments/http-problem-types#ohttp-key"
+	// TypePrefix precedes the code in a document's type.
+	TypePrefix = "urn:blindlot:problem:"
+	// OHTTPKeyType is the type that RFC 9458 registers for an unknown key.
+	OHTTPKeyType = "https://iana.org/assignments/http-problem-types#ohttp-key"
 	maxBody      = 8 << 10
 	maxText      = 1 << 10
 )
 
-type document struct {
+// A Document is an Error as it travels. Package outgoing writes it.
+type Document struct {
 	Type   string `json:"type"`
 	Detail string `json:"detail,omitempty"`
 	// Uncertain makes Rejected stand for ModelFailed. Released phones would take a type that they do not know to another node.
 	Uncertain bool `json:"uncertain,omitempty"`
 }
 
-// Body returns e as a problem document.
-func (e *Error) Body() []byte {
-	doc := document{Type: typePrefix + string(e.Code), Detail: e.Detail}
-	switch e.Code {
-	case UnknownGatewayKey:
-		doc.Type = ohttpKeyType
-	case ModelFailed:
-		doc.Type, doc.Uncertain = typePrefix+string(Rejected), true
-	}
-	body, _ := json.Marshal(doc) // its fields always encode
-	return body
-}
-
 // Parse reads a failed response. The sender is not trusted, so its text is
 // bounded and made printable. A body that is not ours, such as a proxy's error
 // page, is judged by its status.
 func Parse(status int, body []byte) *Error {
-	var doc document
+	var doc Document
 	if json.Unmarshal(body, &doc) == nil {
-		if doc.Type == ohttpKeyType {
+		if doc.Type == OHTTPKeyType {
 			return &Error{Code: UnknownGatewayKey, Detail: printable(doc.Detail)}
 		}
-		if doc.Type == typePrefix+string(Rejected) && doc.Uncertain {
+		if doc.Type == TypePrefix+string(Rejected) && doc.Uncertain {
 			return Received(string(ModelFailed), doc.Detail)
 		}
-		if code, ok := strings.CutPrefix(doc.Type, typePrefix); ok && code != "" {
+		if code, ok := strings.CutPrefix(doc.Type, TypePrefix); ok && code != "" {
 			return Received(code, doc.Detail)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package timing holds the durations that two programs must agree on. A duration that only one program
-// uses stays in that program's package.
+// uses stays in that program's package, and one that only servers read is in package servertiming.
 //
 // Phones keep their values for years, so a server may change one of these only in the direction that
 // keeps every inequality in this package's test true for released phones too.
@@ -17,25 +17,16 @@ const (
 	SealAge = 25 * time.Second
 	// GuardedAge replaces SealAge for a later turn whose relay vouches for the view. It counts from the cosignatures.
 	GuardedAge = 2 * time.Minute
-	// GuardAge is the oldest that a relay's own cosignatures may be when it vouches for a phone's view.
-	// The operator could otherwise hide a withdrawal by cutting the relay off from the log.
-	GuardAge = SealAge
-	// UnconfirmedAge is the least age that a server reports for a view that it read from its disk.
-	UnconfirmedAge = 3 * time.Second
 )
 
 // Seats that leave the manifest, by plan or by failure.
 const (
 	// PreparedHold is how long a phone keeps a prepared draw for its next question.
 	PreparedHold = 20 * time.Second
-	// Drain is how long a rollout marks a seat as draining before it takes the seat out, unless the fleet sets another time.
-	Drain = 28 * time.Second
 	// Restart is how long a rollout gives a seat to get ready, unless the fleet sets another time. A chat waits that long for it.
 	Restart = 2 * time.Minute
 	// Switch is the same for a seat whose next node has loaded already, which usually takes under a second. A new question waits that long for it.
 	Switch = 4 * time.Second
-	// GatewayReport is the longest time between a gateway's reports of the seats that it reaches.
-	GatewayReport = 250 * time.Millisecond
 	// Eviction is about how long a dead seat takes to leave the manifest that a phone sees.
 	Eviction = 3 * time.Second
 )
@@ -50,8 +41,6 @@ const (
 	NodeHeartbeat = 300 * time.Millisecond
 	// RelayHeartbeat is the time between the signs of life that a relay sends until a reply begins.
 	RelayHeartbeat = 250 * time.Millisecond
-	// PhoneSilence is how long a relay keeps a phone that acknowledges nothing.
-	PhoneSilence = 2 * time.Second
 	// LongestPause is the longest pause of a phone's link that breaks no answer.
 	LongestPause = 6 * time.Second
 	// EvictedWait is the least that a phone waits for an open answer whose seat has left the manifest.
@@ -60,32 +49,21 @@ const (
 	ReaderWait = 8 * time.Second
 	// MaxLinger is the longest that a question may ask for in place of that, and of Retention.
 	MaxLinger = 2 * time.Minute
-	// LateReaderWait is the least that a node keeps an answer after sending its end, however full it is, and even if it has vacated its seat.
-	LateReaderWait = 10 * time.Second
 	// Retention is how long a node keeps a part, or an answer that has ended. It may drop an unpaid part or an answer that was read sooner.
 	Retention = time.Minute
 	// PartLife is how long a phone counts on a node to have the part that it uploaded.
 	PartLife = 40 * time.Second
 )
 
-// Resumes of one answer.
-const (
-	// ResumeGap is the time in which a node allows one more resume, once their burst is used up.
-	ResumeGap = 200 * time.Millisecond
-	// RequestGap is the time in which a phone allows itself one more request for a question, likewise.
-	RequestGap = 250 * time.Millisecond
-)
+// RequestGap is the time in which a phone allows itself one more request for a question, once their burst is used up.
+const RequestGap = 250 * time.Millisecond
 
 // Connections between phones and relays.
 const (
 	// PhoneIdleQUIC is how long a phone keeps an idle QUIC connection. It sends nothing meanwhile, nor at the end.
 	PhoneIdleQUIC = 25 * time.Second
-	// RelayIdleQUIC is how long a relay keeps a QUIC connection on which nothing has come.
-	RelayIdleQUIC = 30 * time.Second
 	// PhoneIdleTCP is how long a phone keeps an idle TCP connection.
 	PhoneIdleTCP = 30 * time.Second
-	// RelayIdleTCP is how long a relay keeps one.
-	RelayIdleTCP = 2 * time.Minute
 	// TicketLife is how long after its issue a TLS ticket may be used, once.
 	TicketLife = 30 * time.Minute
 )

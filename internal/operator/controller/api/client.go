@@ -18,7 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // A Client calls the controller. It carries out an order once, however many copies arrive, so a call tries
@@ -55,7 +55,7 @@ const (
 // them in turn would make a new leader wait for the time-out of a silent one.
 func (c *Client) Report(ctx context.Context, r Report) (Doubts, error) {
 	r.Zone = c.Zone
-	return tellAll[Doubts](ctx, c, "report", r, timing.GatewayReport)
+	return tellAll[Doubts](ctx, c, "report", r, servertiming.GatewayReport)
 }
 
 // tellAll makes a call at every replica, and returns the leader's reply if that comes within wait.

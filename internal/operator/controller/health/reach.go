@@ -8,12 +8,12 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 const (
 	// A gateway's report counts for reportLife. For gatewayMemory it is still expected to report.
-	reportLife    = 3 * timing.GatewayReport
+	reportLife    = 3 * servertiming.GatewayReport
 	gatewayMemory = 10 * time.Second
 	// firstReport is how long a new leader waits before it takes it that no gateway reports.
 	firstReport = 2 * time.Second

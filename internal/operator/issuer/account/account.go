@@ -16,6 +16,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -77,7 +78,7 @@ func unauthorized(reason string) error { return problem.New(problem.Unauthorized
 
 // Expired reports whether Verify refused a token for its age.
 func Expired(err error) bool {
-	return errors.Is(err, problem.Unauthorized) && problem.From(err).Detail == "expired"
+	return errors.Is(err, problem.Unauthorized) && outgoing.Problem(err).Detail == "expired"
 }
 
 // Verify returns the account that a JWT vouches for. Its errors are problem.Unauthorized,

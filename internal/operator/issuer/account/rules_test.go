@@ -13,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
 // load reads rules as they stand in a config file.
@@ -64,7 +65,7 @@ func TestRules(t *testing.T) {
 		got, err := must(load(t, m, c.rules)).Verify(t.Context(), must(jwt.Signed(signer).Claims(base).Claims(c.claims).Serialize()), now)
 		refusal := ""
 		if err != nil {
-			refusal = problem.From(err).Detail
+			refusal = outgoing.Problem(err).Detail
 		}
 		if refusal != c.refusal || got.DailyQuota != c.quota {
 			t.Errorf("%v: got %+v, %v; want %q and a quota of %d", c.claims, got, err, c.refusal, c.quota)

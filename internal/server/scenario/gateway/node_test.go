@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // In these tests the node's gateway is the test, which spends no token and holds back nothing.
@@ -195,8 +196,8 @@ func TestAStoppingNodeWaitsForTheReadersOfItsLastAnswer(t *testing.T) {
 		wait             time.Duration
 	}{
 		"idle":                       {reachable: true},
-		"with no gateway":            {asked: true, wait: timing.LateReaderWait - 3*time.Second},
-		"its last answer is 3 s old": {asked: true, reachable: true, wait: timing.LateReaderWait - 3*time.Second},
+		"with no gateway":            {asked: true, wait: servertiming.LateReaderWait - 3*time.Second},
+		"its last answer is 3 s old": {asked: true, reachable: true, wait: servertiming.LateReaderWait - 3*time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateUntapped(t, func(w *bed) {

@@ -8,7 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/manifest"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // expectReach lets some time pass, and checks what the gateway has last told its relay.
@@ -43,12 +43,12 @@ func TestAGatewayMustReachHalfOfTheListedSeats(t *testing.T) {
 func TestAGatewayIsANewcomerWhileANodeThatItNeverMetMayHoldAnswers(t *testing.T) {
 	simulateUntapped(t, func(w *bed) {
 		w.expectReach(0, hop.Newcomer)
-		w.expectReach(timing.LateReaderWait-2*time.Second, hop.Newcomer) // The story began within a second of the start.
+		w.expectReach(servertiming.LateReaderWait-2*time.Second, hop.Newcomer) // The story began within a second of the start.
 		w.expectReach(2*time.Second, 0)
 		w.setSilent(0, true)
 		w.expectReach(time.Minute, hop.FewNodes|hop.Newcomer)
 		w.setSilent(0, false)
-		w.expectReach(timing.LateReaderWait-time.Second, hop.Newcomer)
+		w.expectReach(servertiming.LateReaderWait-time.Second, hop.Newcomer)
 		w.expectReach(time.Second+100*time.Millisecond, 0)
 	})
 }

@@ -8,13 +8,13 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
-	"larchmere.example/blindlot/internal/wire/timing"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // Retiring a TLS authority closes each link at a random time. Here the test closes those of seat 0, each just
 // before its gateway looks at its seats, and the controller's own table judges the reports.
 func TestKnownIssueASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain(t *testing.T) {
-	const lookEvery = timing.GatewayReport / 3
+	const lookEvery = servertiming.GatewayReport / 3
 	world.Simulate(t, world.Config{Gateways: 3, Seats: 3}, func(t *testing.T, w *world.World) {
 		type verdict struct {
 			looks map[*world.Server]time.Time
