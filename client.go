@@ -62,16 +62,20 @@ func newClient(cfg *Config, opts Options, watcher *client.Watcher) (*Client, err
 	return &Client{client: c, maxAttempts: opts.MaxAttempts}, nil
 }
 
-type rawKey struct{}
+type (
+	rawKey  struct{}
+	fileKey struct{}
+)
 
 // WithRawBytes returns a context whose questions may be other bytes than text or a photo. Those are sent with any metadata in them.
 func WithRawBytes(ctx context.Context) context.Context { return context.WithValue(ctx, rawKey{}, true) }
 
 func (c *Client) plain(ctx context.Context, question []byte) client.Question {
-	return client.Question{Body: question, Raw: ctx.Value(rawKey{}) != nil, ChatName: chatName(ctx), Model: modelName(ctx), Final: true, MaxAttempts: c.maxAttempts}
+	raw, file := ctx.Value(rawKey{}) != nil, ctx.Value(fileKey{}) != nil
+	return client.Question{Body: question, Raw: raw, File: file, ChatName: chatName(ctx), Model: modelName(ctx), Final: true, MaxAttempts: c.maxAttempts}
 }
 
-// Ask sends a question, which is UTF-8 text or a photo, and returns the whole answer. A photo loses its metadata first.
+// Ask sends a question, which is UTF-8 text or a photo, and returns the whole answer. A photo loses its metadata first. For a file, use AskFile.
 //
 // It tries again, as the rules of the draw allow, until ctx's deadline, or for 30 seconds if there is none.
 // After an error, asking again in the same words is safe: it shows the question to no new node for free.
@@ -82,6 +86,16 @@ func (c *Client) Ask(ctx context.Context, question []byte) (*Answer, error) {
 // Stream is like Ask, but returns as soon as the answer starts. The caller must close the Stream.
 func (c *Client) Stream(ctx context.Context, question []byte) (*Stream, error) {
 	return c.client.Stream(ctx, c.plain(ctx, question))
+}
+
+// AskFile is Ask for a file's bytes. It sends only a photo, since any other file may name its author, even one that reads as text.
+func (c *Client) AskFile(ctx context.Context, file []byte) (*Answer, error) {
+	return c.Ask(context.WithValue(ctx, fileKey{}, true), file)
+}
+
+// StreamFile is Stream for a file's bytes, which it treats as AskFile does.
+func (c *Client) StreamFile(ctx context.Context, file []byte) (*Stream, error) {
+	return c.Stream(context.WithValue(ctx, fileKey{}, true), file)
 }
 
 // Prepare gets ready for a question, so that one asked in the next 20 seconds takes a single round trip.

@@ -19,7 +19,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
 | An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
-| A document that is all UTF-8 | `chat.OtherDocumentsThatAreAllUTF8KeepTheirMetadata` | [The rest of a fix](bugs/svg-passes-as-text.md) |
 | GPUs' reference values | `platform.AGPUPassesWithAnyMeasurement`. None for NVSwitches | Not built |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |
@@ -73,6 +72,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, script `zone-cut-without-log` |
 | Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |
 | A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken`, `model.ACrashEndsQuestionsBesideAHeavyPhoto` |
+| A file that is handed over as text | [It has the same bytes as a typed text](bugs/svg-passes-as-text.md#files-have-calls-of-their-own) | |
 | A lost history's second token | [The call would fail instead](later-turns.md) | |
 | No further properties | [A small model that may add them never stops](unread-calls-are-refused.md#objects-that-do-not-mention-further-properties) | `schema.AModelIsShownWhichObjectsItsGrammarCloses` |
 | Patterns that look ahead | [No matcher checks them in bounded time](patterns-that-go-reads.md) | `schema.OnlyZodsStringsThatLookAheadAreRefused` |

@@ -20,6 +20,7 @@ type Call struct {
 	cancel   context.CancelFunc
 	chatName string
 	raw      bool
+	file     bool
 }
 
 // NewCall starts a call that ends after the given time, or with 0 after the client's own limits.
@@ -39,6 +40,14 @@ func (c *Call) NameChat(name string) { c.chatName = name }
 
 // AllowRawBytes lets the question be other bytes than text or a photo. Those are sent with any metadata in them. Call it before asking.
 func (c *Call) AllowRawBytes() { c.raw = true }
+
+// MarkAsFile says that the question is a file's bytes. Only a photo is then sent, since any other file may name its author,
+// even one that reads as text. Call it before asking.
+func (c *Call) MarkAsFile() { c.file = true }
+
+func (c *Call) plain(question []byte) client.Question {
+	return client.Question{Body: question, Raw: c.raw, File: c.file, ChatName: c.chatName}
+}
 
 // Cancel ends the call, and frees the node.
 func (c *Call) Cancel() { c.cancel() }
@@ -73,7 +82,7 @@ type Listener interface {
 // Ask sends a question and returns the whole answer.
 func (c *Call) Ask(question []byte) (*Answer, error) {
 	defer c.cancel()
-	answer, err := c.client.Ask(c.ctx, client.Question{Body: question, Raw: c.raw, ChatName: c.chatName})
+	answer, err := c.client.Ask(c.ctx, c.plain(question))
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +92,7 @@ func (c *Call) Ask(question []byte) (*Answer, error) {
 // Stream sends a question and passes the answer to a listener as it comes.
 func (c *Call) Stream(question []byte, listener Listener) (*Answer, error) {
 	defer c.cancel()
-	stream, err := c.client.Stream(c.ctx, client.Question{Body: question, Raw: c.raw, ChatName: c.chatName})
+	stream, err := c.client.Stream(c.ctx, c.plain(question))
 	if err != nil {
 		return nil, err
 	}

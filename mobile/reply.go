@@ -28,7 +28,7 @@ type ToolCall struct{ ID, Name, Arguments string }
 
 // Open sends a question, and returns once the answer begins.
 func (c *Call) Open(question []byte) (*Reply, error) {
-	stream, err := c.client.Stream(c.ctx, client.Question{Body: question, Raw: c.raw, ChatName: c.chatName})
+	stream, err := c.client.Stream(c.ctx, c.plain(question))
 	if err != nil {
 		c.cancel()
 		return nil, err

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -16,6 +18,7 @@ import (
 	"golang.org/x/term"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/wire/photo"
 )
 
 const exitRefused = 3
@@ -23,7 +26,7 @@ const exitRefused = 3
 func init() {
 	register(command{
 		name:    "ask",
-		usage:   "--config device.json --state DIR [--model M] [--file F] [--raw] [--json] [--receipt F] [--timeout D] [TEXT]",
+		usage:   "--config device.json --state DIR [--model M] [--file F] [--text] [--raw] [--json] [--receipt F] [--timeout D] [TEXT]",
 		summary: "Ask one private question: standard input, TEXT or a file",
 		run:     runAsk,
 	})
@@ -66,6 +69,7 @@ func runAsk(ctx context.Context, args []string) error {
 	fs := newFlags("ask")
 	device.add(fs)
 	file := fs.String("file", "", "ask this `file`'s bytes, or standard input's for -")
+	isText := fs.Bool("text", false, "send the file as the text that it is, with any metadata in it")
 	raw := fs.Bool("raw", false, "allow other bytes than text or a photo, which are sent with any metadata in them")
 	model := fs.String("model", "", "the `name` of the model to ask, if the fleet has several (default: the first pool's)")
 	asJSON := fs.Bool("json", false, "print the answer and what was verified as one JSON object")
@@ -96,7 +100,15 @@ func runAsk(ctx context.Context, args []string) error {
 	if *raw {
 		ctx = blindlot.WithRawBytes(ctx)
 	}
-	details, err := ask(blindlot.WithModel(ctx, *model), client, question, *timeout, *asJSON)
+	isFile := *file != "" && *file != "-" && !*isText && !isPlainText(*file, question)
+	via := calls{client.Ask, client.Stream}
+	if isFile {
+		via = calls{client.AskFile, client.StreamFile}
+	}
+	details, err := ask(blindlot.WithModel(ctx, *model), via, question, *timeout, *asJSON)
+	if isFile && !*raw && blindlot.CodeOf(err) == blindlot.Rejected && photo.IsText(question) {
+		return fmt.Errorf("%w. If %s holds nothing that must stay behind, add --text", err, *file)
+	}
 	if blindlot.CodeOf(err).Refusal() {
 		return exitError{exitRefused, err}
 	}
@@ -147,22 +159,44 @@ func readQuestion(ctx context.Context, file string, text []string) ([]byte, erro
 	}
 }
 
+// isPlainText reports whether a file's name declares it plain text. A name that gives no format, such as a temporary file's,
+// does so unless the content declares one.
+func isPlainText(name string, content []byte) bool {
+	switch strings.ToLower(filepath.Ext(name)) {
+	case ".txt":
+		return true
+	case "", ".bin", ".dat", ".tmp":
+		return !markup.Match(content)
+	default:
+		return false
+	}
+}
+
+// markup matches the starts of XML, PostScript and PDF, RTF, and contact and calendar cards.
+var markup = regexp.MustCompile(`^\x{feff}?\s*(<|%!|%PDF-|\{\\rtf|BEGIN:V)`)
+
+// calls are a client's two ways to send one kind of question.
+type calls struct {
+	ask    func(context.Context, []byte) (*blindlot.Answer, error)
+	stream func(context.Context, []byte) (*blindlot.Stream, error)
+}
+
 // ask prints the answer: as it comes on a terminal, and otherwise only once it is whole.
-func ask(ctx context.Context, client *blindlot.Client, question []byte, timeout time.Duration, asJSON bool) (*blindlot.Details, error) {
+func ask(ctx context.Context, via calls, question []byte, timeout time.Duration, asJSON bool) (*blindlot.Details, error) {
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	if info, err := os.Stdout.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 && !asJSON {
-		stream, err := client.Stream(ctx, question)
+		stream, err := via.stream(ctx, question)
 		if err != nil {
 			return nil, err
 		}
 		defer stream.Close()
 		return &stream.Details, showAsText(stream)
 	}
-	answer, err := client.Ask(ctx, question)
+	answer, err := via.ask(ctx, question)
 	if err != nil {
 		return nil, err
 	}

@@ -11,5 +11,17 @@
 
 **Test.** `chat.TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed`.
 
-**What is left.** HTML, EPS, unusual RTF and PDF, an SVG that nests another or ends with a comment, and any other file that is all UTF-8. `chat.TestKnownIssueOtherDocumentsThatAreAllUTF8KeepTheirMetadata` shows four.
-`Ask` gets only bytes, so each further rule is a guess that may refuse what a user typed. To end it, an app would have to say whether it sends text or a file.
+## Files have calls of their own
+
+HTML, EPS, unusual RTF and PDF, and nested SVG still passed. `Ask` gets only bytes, so each further rule is a guess that may refuse what a user typed: a user can type any file that is all UTF-8. Only the app knows.
+
+| Option | Outcome |
+|---|---|
+| `Ask` refuses text unless the app declares it | Breaks every app that follows the manual, and each would add the declaration beside its one call, for files too |
+| More rules on the content | Never complete, and each refuses some typed text |
+| **`AskFile` and `StreamFile`, which send only photos** | Chosen. Kotlin's library takes text as a `String` and media as photos, and chats refuse files, so those needed no change |
+
+`ask --file` uses those calls unless the caller says `--text`, or the file's name says `.txt`. Scripts that follow the manual pass questions in temporary files, so a name that gives no format counts as text too, unless the content begins as markup.
+That one rule is a guess, and it errs by asking for `--text`. `Ask` keeps its check for PDF, RTF and SVG, since released apps pass it their files.
+
+**Tests.** `chat.TestNoFilePassesAsText`, `scenario.TestAFileIsSentOnlyIfItIsAPhoto`, and `e2e/testdata/script/ask.txtar`.

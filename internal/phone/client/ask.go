@@ -41,8 +41,8 @@ type Question struct {
 	// Path, if Chat is not set, names another JSON API of the node's, for a Body that the caller has cleaned.
 	// With neither, Body is a plain question: text, or a photo.
 	Path string
-	// Raw lets a plain question be other bytes than those.
-	Raw bool
+	// Raw lets a plain question be other bytes than those. File says that it is a file's bytes, and so no text.
+	Raw, File bool
 	// ChatName is the app's name for the chat that the question belongs to, if it gave one.
 	ChatName string
 	// Headers, and Fields that Body no longer has, tell its sender from others who share the client. Like the name, they are not sent.
@@ -111,7 +111,7 @@ func (q Question) clean() (call.Question, error) {
 		encoding.Wait()
 		c.Model = cmp.Or(string(request.Model), q.Model)
 	case q.Path == "":
-		scrubbed, err := chat.ScrubAsk(body, q.Raw)
+		scrubbed, err := chat.ScrubAsk(body, !q.File, q.Raw)
 		if err != nil {
 			return c, call.Wrap(call.Rejected, err)
 		}

@@ -162,14 +162,14 @@ func (r *Request) Encode() []byte { return Encode(r, r.Size()) }
 
 // ScrubAsk returns a plain question as it is sealed: text as it is, and a photo without its metadata. Any other file may name
 // its author, place or device, so it is refused unless the app has allowed raw bytes. ScrubAsk does not change its argument.
-func ScrubAsk(question []byte, allowRaw bool) ([]byte, error) {
+func ScrubAsk(question []byte, allowText, allowRaw bool) ([]byte, error) {
 	switch p, err := photo.Clean(question); {
 	case !errors.Is(err, photo.ErrNotPhoto):
 		return p.Data, err
-	case allowRaw, photo.IsText(question) && !isDocument(question):
+	case allowRaw, allowText && photo.IsText(question) && !isDocument(question):
 		return question, nil
 	default:
-		return nil, errors.New("a question must be UTF-8 text or a photo, since no other file's metadata can be removed: send its text, a JPEG or PNG of it, or a recording as a chat's input_audio")
+		return nil, errors.New("a question must be UTF-8 text, and a file must be a photo, since no other file's metadata can be removed: send its words as text, a JPEG or PNG of it, or a recording as a chat's input_audio")
 	}
 }
 

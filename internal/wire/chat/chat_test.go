@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/phototest"
 )
 
@@ -247,10 +246,10 @@ func TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed(t *testing.T) {
 		`<!-- a > b --><!DOCTYPE svg PUBLIC "-//W3C//DTD SVG 1.1//EN" "svg11.dtd">` + svg,
 		`<?xml version="1.0"?><!DOCTYPE svg [<!ENTITY a "b"> <!ENTITY c "d">]><?pi?>` + svg,
 	} {
-		if sent, err := ScrubAsk([]byte(file), false); err == nil {
+		if sent, err := ScrubAsk([]byte(file), true, false); err == nil {
 			t.Errorf("%.20q was sent as %.20q", file, sent)
 		}
-		if sent, err := ScrubAsk([]byte(file), true); err != nil || string(sent) != file {
+		if sent, err := ScrubAsk([]byte(file), true, true); err != nil || string(sent) != file {
 			t.Errorf("%.20q was allowed, and gave %.20q, %v", file, sent, err)
 		}
 	}
@@ -260,17 +259,16 @@ func TestAskSendsOtherBytesThanTextAndPhotosOnlyIfTheyAreAllowed(t *testing.T) {
 		`<?xml version="1.0"?><pulse>61</pulse>`, "<svg> images do not open. Why not this one? " + svg,
 		`<?xml version="1.0"?><!-- a --><pulse>61</pulse> What does this draw? <!-- b -->` + svg,
 	} {
-		if sent, err := ScrubAsk([]byte(text), false); err != nil || string(sent) != text {
+		if sent, err := ScrubAsk([]byte(text), true, false); err != nil || string(sent) != text {
 			t.Errorf("%q gave %q, %v", text, sent, err)
 		}
 	}
-	if sent, err := ScrubAsk([]byte(tagged), true); err != nil || string(sent) != "\xff\xd8"+picture {
+	if sent, err := ScrubAsk([]byte(tagged), true, true); err != nil || string(sent) != "\xff\xd8"+picture {
 		t.Errorf("with raw bytes allowed, a photo gave %q, %v", sent, err)
 	}
 }
 
-// journal/bugs/svg-passes-as-text.md says why this is left.
-func TestKnownIssueOtherDocumentsThatAreAllUTF8KeepTheirMetadata(t *testing.T) {
+func TestNoFilePassesAsText(t *testing.T) {
 	for kind, file := range map[string]string{
 		"HTML":       `<!DOCTYPE html><html><head><meta name="author" content="SECRET"></head><body>Pulse 61</body></html>`,
 		"EPS":        "%!PS-Adobe-3.0 EPSF-3.0\n%%For: SECRET\nshowpage\n%%EOF\n",
@@ -278,8 +276,12 @@ func TestKnownIssueOtherDocumentsThatAreAllUTF8KeepTheirMetadata(t *testing.T) {
 		"nested SVG": `<svg xmlns="http://www.w3.org/2000/svg"><metadata>SECRET</metadata><svg></svg></svg>`,
 	} {
 		t.Run(kind, func(t *testing.T) {
-			sent, err := ScrubAsk([]byte(file), false)
-			known.Issue(t, bytes.Contains(sent, []byte("SECRET")), "the phone sends %q, %v", sent, err)
+			if sent, err := ScrubAsk([]byte(file), false, false); err == nil {
+				t.Errorf("the phone sends %q", sent)
+			}
+			if sent, err := ScrubAsk([]byte(file), false, true); err != nil || string(sent) != file {
+				t.Errorf("with raw bytes allowed, it gave %q, %v", sent, err)
+			}
 		})
 	}
 }
