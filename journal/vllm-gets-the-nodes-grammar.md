@@ -56,10 +56,20 @@ A text is now `plain* (escape plain*)*`, for both servers. For counted lengths n
 
 So on vLLM a length over four is left to the check. A model that writes too much is rejected, where it used to be cut off in the middle of a word.
 
+## The leak
+
+One chat sent a private word in its schema or tool. Other chats then sent the right word and a wrong one, through the fabric, to the real server. These are ms for two tokens, as the median and range of eight, on an overloaded machine.
+
+| Constraint | `3c689641`: right | Wrong | Now: right | Wrong |
+|---|---|---|---|---|
+| A schema with `patternProperties` | 431 (303 to 547) | 1,290 (870 to 2,127) | 658 (570 to 803) | 667 (510 to 780) |
+| A strict tool | 733 (536 to 992) | 1,023 (637 to 1,400) | 1,214 (897 to 1,378) | 1,170 (752 to 1,499) |
+
 ## Costs
 
 - Each chat waits 0.1 to 0.6 s of CPU for its own grammar, and a tool that is not strict now has one too. That runs beside the other answers, and does not hold them up.
 - Tools beside a schema are rejected, also strict ones, which vLLM could serve. So are tools of models whose calls the node cannot read, such as gpt-oss and Mistral.
+- Where the node parts the reasoning itself, a pattern that begins with a line break can be rejected, since that break is taken for the template's.
 - A template that trims its messages drops the white space at the end of a start, as it does when vLLM is asked directly.
 
 ## For later work on speed
