@@ -23,7 +23,8 @@
 ## What it took
 
 - **Marks that are special tokens.** vLLM compiles a plain grammar against a vocabulary without them, so a model could never begin its call. The same grammar inside a structural tag gets the whole vocabulary. The test's model has such marks.
-- **Newer parsers of calls drop a call's text under `tool_choice` none.** The trial at the start sees that, and the node does not start. To serve with tools refused would have lost them in a rollout with no halt.
+- **Newer parsers of calls drop a call's text under `tool_choice` none.** We guessed that the trial at the start would see that. On the real server with `qwen3_coder` it passed, and a call after some words was then lost with status 200.
+  That parser knows a mark by its token, and a model under a grammar may spell it with others, which is the likely cause. So the node now does not start beside any such parser but `hermes`. To serve with tools refused would have lost them in a rollout with no halt.
 - **A start of JSON.** vLLM's grammar sees nothing of the prompt. The tests' GBNF machine moved into the product, runs over the start, and writes its stacks out as a grammar. Leaving the rest to the check alone would have rejected most such answers, since the model never sees the schema.
 - **A start of an answer turns reasoning off.** Otherwise the parser waits for a closing mark, and takes the answer for reasoning.
 - **`stop: ["\n"]` would still give an empty answer** if the parser's `\n\n` after the reasoning stayed in the text. The node leaves it out, except under a pattern, where the grammar has no room for it and it is the answer's own.

@@ -28,7 +28,8 @@ type vLLMDialect struct {
 	continues bool
 }
 
-var errToolParser = errors.New(`vLLM does not pass on the text of a call, which the node reads itself: remove --tool-call-parser and --enable-auto-tool-choice from "model.args"`)
+// vLLM's newer parsers of calls drop a call's text even under a "tool_choice" of none. Only hermes is known to leave it alone.
+var errToolParser = errors.New(`vLLM's parser could drop the text of a call, which the node reads itself: remove --tool-call-parser and --enable-auto-tool-choice from "model.args"`)
 
 // learnForms finds how the model writes reasoning and calls, and whether the server hands over samples of an answer unchanged.
 func (d *vLLMDialect) learnForms(ctx context.Context, s *server, config *launch.Model, controlTokens []string) error {
@@ -48,14 +49,15 @@ func (d *vLLMDialect) learnForms(ctx context.Context, s *server, config *launch.
 	d.hasControlMarks = len(controlMarks(d.thoughts, calls, controlTokens)) > 0
 	unreasoned := `,"chat_template_kwargs":` + string(chat.Encode(withoutReasoning(nil), 0))
 	if calls != nil {
+		if parser := config.Option("--tool-call-parser"); parser != "" && parser != "hermes" {
+			return errToolParser
+		}
 		fields := `,"tool_choice":"none",` + trialTools
 		if marks == nil {
 			fields += unreasoned
 		}
 		if t.write(d.showingMarks(ctx), fields, calls.sample()) != altered {
 			d.calls = calls
-		} else if t.err == nil && config.Option("--tool-call-parser") != "" {
-			return errToolParser
 		}
 	}
 	t.marks, t.start = nil, `,{"role":"assistant","content":"a"}`

@@ -23,7 +23,7 @@ import (
 type vLLMStandIn struct {
 	// callForm is how its template writes a call's name and arguments.
 	callForm string
-	// dropsCalls is the way of the newer parsers of calls. alwaysReasons is that of a parser which knows no switch for reasoning.
+	// dropsCalls is the way of a parser that takes calls out of the text. alwaysReasons is that of a parser which knows no switch for reasoning.
 	dropsCalls, alwaysReasons bool
 	// events are its answer to the question "q", and asked is that question's latest request.
 	events string
@@ -204,6 +204,7 @@ func TestWhatVLLMCannotDoRightIsRejected(t *testing.T) {
 	}{
 		"tools and a schema":      {request: chatOf("q", toolOfDose+","+jsonMode), want: `cannot call "tools" in an answer that has a schema`},
 		"calls of another form":   {vLLMStandIn{callForm: "<call>%s(%q)"}, chatOf("q", toolOfDose), "cannot read calls"},
+		"calls that are dropped":  {vLLMStandIn{dropsCalls: true}, chatOf("q", toolOfDose), "cannot read calls"},
 		"a start of reasoning":    {request: beginning(`"content":"","reasoning":"Hm"`, `"n":1`), want: "only if that has words"},
 		"a start that is unheard": {vLLMStandIn{alwaysReasons: true}, beginning(`"content":"1, 2,"`, `"n":1`), "cannot go on"},
 		"a refusal in the stream": {vLLMStandIn{events: `data: {"error":{"message":"secret","param":"top_p","code":400}}` + "\n\n"}, chatOf("q", `"n":1`), `"top_p"`},
@@ -218,7 +219,7 @@ func TestWhatVLLMCannotDoRightIsRejected(t *testing.T) {
 
 func TestANodeDoesNotStartOnAVLLMWhoseParserWouldDropCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if _, err := (&vLLMStandIn{dropsCalls: true}).connect(t, "--tool-call-parser", "qwen3_coder"); !errors.Is(err, errToolParser) {
+		if _, err := new(vLLMStandIn).connect(t, "--tool-call-parser", "qwen3_coder"); !errors.Is(err, errToolParser) {
 			t.Error(err)
 		}
 	})
