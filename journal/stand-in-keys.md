@@ -44,3 +44,33 @@ Instead a device that has cause asks before it draws, as it does in a shortage o
 - Questions that already hold a seat still count, such as the later turns of eight chats behind one proxy.
 
 One question had ended `offline` as the issuers came back, and could not be repeated. One way to that is a token that comes just before the deadline, and a relay that is then slow. A test shows it, and it is now `unavailable`. Whether it was that question's way is not known.
+
+## What a break costs
+
+A fleet of real processes had two shards of three and six nodes. 100 new phones asked 10 streamed questions a second for 40 s, and went on for 45 s after the fault. Every replica was killed for 2 s, or two of one shard for good.
+Each row is one run, on four cores that other work shared. The times count from the replicas' start, and the keys were in their first hour.
+
+| Fault | Release | Failed | First answer | Longest wait | Requests to issuers; tokens signed, in 45 s |
+|---|---|---|---|---|---|
+| None | `3c689641` | 0 of 469 | | 0.1 s | 66; 796 |
+| | This | 0 of 489 | | 0.1 s | 63; 848 |
+| All killed, sound disks | `3c689641` | 0 of 471 | 0.6 s | 4.2 s | 77; 1,000 |
+| | This | 0 of 457 | 2.4 s | 6.6 s | 167; 1,582 |
+| All killed, empty disks | `3c689641` | 475 of 476 | None | | 227; 3,024 |
+| | This | 0 of 429 | 2.3 s | 7.3 s | 174; 1,760 |
+| One shard stays stopped | `3c689641` | 49 of 468 | | 36 s | 156; 962 |
+| | This | 0 of 452 | | 13.7 s | 248; 1,140 |
+
+No answer was wrong, and no phone paid a redraw. So with sound disks the new ledger costs about 2 s more, and the phones' tokens. Some questions still waited over a second 42 s after a break. Which ones was not traced.
+
+**The issuers' load.** Measured: a break cost each of these devices 1.1 more requests and 7 to 9 more tokens, since each buys one batch soon after its first question under the new key. These devices were new, with batches of 8. A busy one's has up to 64.
+
+Calculated, and not run: at 60,000 questions a second, nearly every question just after a break is its device's first. That makes up to 66,000 more requests and 500,000 more tokens a second, against 66,000 tokens in all on a usual evening.
+At 14,000 tokens a second a core that is 36 cores before any handshake, where the [sizing](../docs/performance.md#sizing) has 36 with 9 busy. So issuers will shed refills after a break at the peak, until most active devices have had a batch.
+Each phone has at least two questions from its reserve meanwhile, and a third waits for an issuer. The drill does not show this surge: its pool buys only what its questions use.
+
+## The fault workloads
+
+The drill's pool now holds 15 s of tokens under the next key, and lends each phone one. Its first version had a bug: a phone that was lent nothing else was refused an account, and waited out its deadline with no draw.
+`overlapping-faults.json` failed twice before that was found, on cores that it shared with another drill. After the fix it passed, as did `surge.json` and `faults-in-overload.json` with `--probes 0.1`. `faults.json` and `sick-machines.json` had passed before it.
+`wrong-disks.json` kept every promise and row, but its generator shed 15 of 16,727 questions on four cores, as the whole cluster restarted. The drill counts that as a failure.
