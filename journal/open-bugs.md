@@ -24,7 +24,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |
 | An upload to a dead seat | Script `upload-shows-a-dead-seat`. The bias is near its limit for chance, so a run can miss it | [The rest of a fix](gateway-loops.md#leaks) |
 | The relays' old backup | `provision.TheRelaysOldBackupLetsARemovedRelayReachTheOthers` | [The rest of a fix](bugs/old-backup-passes-in-silence.md) |
-| An empty key set | `account.AnEmptySetWithdrawsNoKey` | [Choice](bugs/stale-key-set-outlives-a-failed-write.md) |
 | Keys on a failing disk | `account.ADiskThatNeitherWritesNorDeletesBringsBackAWithdrawnKey`, `keys.AnEndedKeyStaysOnAHungDisk` | The rest of [two](bugs/stale-key-set-outlives-a-failed-write.md) [fixes](bugs/hung-disk-keeps-gateway-from-keys.md) |
 | Two regions of three fail | `simulation.AChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer` | [The simulation](phone-simulation.md) |
 | An overdraft meets a dead seat | `simulation.AChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed` | [The simulation](phone-simulation.md) |

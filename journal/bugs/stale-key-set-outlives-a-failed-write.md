@@ -8,6 +8,6 @@
 
 **Fix.** A failed write deletes the older set. A disk that refuses that too can still bring the key back within that day.
 
-**What is left.** A set with no usable key counts as a failed read, so it withdraws nothing. Obeying it would let one bad reply of a provider stop all issuance.
+**Later.** A set with no usable key counted as a failed read, and so withdrew nothing. Obeying it at once would let one bad reply stop all issuance, so it is obeyed once it has stood for ten minutes. Users then get `unavailable`, and are not signed out.
 
-**Tests.** `account.TestASetThatCannotBeStoredBringsBackNoWithdrawnKey`, `TestKnownIssueAnEmptySetWithdrawsNoKey`.
+**Tests.** `account.TestASetThatCannotBeStoredBringsBackNoWithdrawnKey`, `TestASetThatStaysEmptyWithdrawsEveryKey`.

@@ -15,6 +15,8 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 )
 
+var errNoKey = errors.New("the JWKS has no public signing key; an RSA key needs 2048 bits")
+
 // CheckJWKS fails unless data is a key set with a key that can verify JWTs.
 func CheckJWKS(data []byte) error {
 	_, err := parseJWKS(data)
@@ -44,7 +46,7 @@ func parseJWKS(data []byte) ([]jose.JSONWebKey, error) {
 		}
 	}
 	if len(keys) == 0 {
-		return nil, errors.New("the JWKS has no public signing key; an RSA key needs 2048 bits")
+		return nil, errNoKey
 	}
 	return keys, nil
 }

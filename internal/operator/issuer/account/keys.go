@@ -28,6 +28,8 @@ const (
 	minRefreshGap = 5 * time.Second
 	fetchTimeout  = 3 * time.Second
 	maxJWKSSize   = 1 << 20
+	// keylessFor is how long a provider must list no usable key before that withdraws its last ones. One bad reply does not.
+	keylessFor = 10 * time.Minute
 	// maxMet bounds the key IDs and tokens that are remembered.
 	maxMet = 4096
 )
@@ -48,6 +50,8 @@ type Verifier struct {
 	started time.Time // of the last refresh
 	last    *reading
 	reads   uint64 // that have begun
+	// keyless is when the provider began to list no usable key, or zero.
+	keyless time.Time
 	// met holds, by the hash of a key ID or of a whole token, what reads was when that was first met.
 	met map[[32]byte]uint64
 
@@ -121,8 +125,11 @@ func (v *Verifier) untilNextRead() time.Duration {
 
 // Ready fails until the keys have been read once, from the provider or from the last run's disk.
 func (v *Verifier) Ready() error {
-	if v.keys.Load() == nil {
+	switch keys := v.keys.Load(); {
+	case keys == nil:
 		return problem.New(problem.Unavailable, "the identity provider's keys have not been read yet")
+	case len(*keys) == 0:
+		return problem.New(problem.Unavailable, "the identity provider lists no usable key")
 	}
 	return nil
 }
@@ -155,10 +162,27 @@ func (v *Verifier) perform(r *reading) {
 		v.log.Warn("cannot read the identity provider's keys", "error", r.err)
 		v.recall()
 	}
-	close(r.done)
-	if r.err == nil {
-		v.store(set)
+	withdrawn := v.withdrawsAll(r.err)
+	if withdrawn {
+		v.keys.Store(new([]jose.JSONWebKey))
 	}
+	close(r.done)
+	if r.err == nil || withdrawn {
+		v.store(set) // the zero set replaces one that has the withdrawn keys
+	}
+}
+
+// withdrawsAll takes the outcome of a read, and reports whether the provider has now listed no usable key for long enough.
+func (v *Verifier) withdrawsAll(err error) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	keyless := errors.Is(err, errNoKey)
+	if err == nil {
+		v.keyless = time.Time{}
+	} else if keyless && v.keyless.IsZero() {
+		v.keyless = time.Now()
+	}
+	return keyless && time.Since(v.keyless) >= keylessFor
 }
 
 // authenticate returns nil if one of the provider's keys passes the test. If none of those at hand does, the provider

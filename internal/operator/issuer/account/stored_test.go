@@ -1,10 +1,14 @@
 package account
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/known"
@@ -42,14 +46,41 @@ func TestKnownIssueADiskThatNeitherWritesNorDeletesBringsBackAWithdrawnKey(t *te
 	known.Issue(t, err == nil, "after a start while the provider is down, the withdrawn key's JWT gets the error %v", err)
 }
 
-// journal/bugs/stale-key-set-outlives-a-failed-write.md says why this is left.
-func TestKnownIssueAnEmptySetWithdrawsNoKey(t *testing.T) {
-	m := NewMinter([32]byte{1})
-	v := must(fromFile(t, string(must(m.JWKS()))))
-	must(0, os.WriteFile(string(v.config.JWKSFile), []byte(`{"keys": []}`), 0o600))
-	failure := v.refresh(t.Context(), 0)
-	if _, err := v.Verify(t.Context(), must(m.Mint("ada", now)), now); failure == nil || err != nil {
-		t.Fatalf("the known issue did not show: %v, %v", failure, err)
-	}
-	t.Skip("expected to fail: the last set serves, as in an outage")
+func TestASetThatStaysEmptyWithdrawsEveryKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, dir := NewMinter([32]byte{1}), t.TempDir()
+		v, jwt := startOffline(dir), must(m.Mint("ada", now))
+		// serve has the provider give a set for a time, and returns what then becomes of the JWT.
+		serve := func(set []byte, d time.Duration) error {
+			v.client.Transport = fixedSet(set)
+			for range 2 {
+				_ = v.refresh(t.Context(), 0)
+				synctest.Wait()
+				time.Sleep(d)
+			}
+			_, err := v.Verify(t.Context(), jwt, now)
+			return err
+		}
+		full, empty := must(m.JWKS()), []byte(`{"keys": []}`)
+		for range 2 {
+			if err := errors.Join(serve(full, time.Minute), serve(empty, keylessFor-time.Second)); err != nil {
+				t.Fatalf("a passing fault of the provider withdrew the key: %v", err)
+			}
+		}
+		if err := serve(empty, time.Minute); !errors.Is(err, problem.Unavailable) || v.Ready() == nil {
+			t.Errorf("the withdrawn key's JWT gets %v, and readiness %v", err, v.Ready())
+		}
+		if _, err := startOffline(dir).Verify(t.Context(), jwt, now); !errors.Is(err, problem.Unavailable) {
+			t.Errorf("after a start while the provider is down: %v", err)
+		}
+		if err := errors.Join(serve(full, time.Minute), v.Ready()); err != nil {
+			t.Errorf("once the key is listed again: %v", err)
+		}
+	})
+}
+
+type fixedSet []byte
+
+func (s fixedSet) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(s))}, nil
 }
