@@ -43,6 +43,15 @@ One device of 180 days for each pair, and ten for "Hi", with 3 bad seats of 30. 
 | Job | 1.00 | 1.04 | 1.00 | 1.00 | 1.00 | **1.70** | **1.79** |
 
 One device is too few where the servers add much. The two in bold failed the limit of 1.7, and had drawn 28 and 23 bad seats where 17 and 19 were due. "Hi" first failed too, with 1.29 on one device and 83 chats that counted.
+So the three worst pairs were played once more, with twelve devices each, the same measure and the same limits. The whole table has not been played at that size.
+
+| Pair | Share | Its devices | Chats |
+|---|---|---|---|
+| Window, only bad seats answer | 1.18 | 1.12 to 1.24 | 10,881 |
+| Job, cut answers | 1.44 | 1.21 to 1.57 | 10,797 |
+| Job, only bad seats answer | 1.58 | 1.46 to 1.68 | 10,798 |
+
+**The drill** ran `unnamed-chats.json` once at `small`, on four cores that other work kept 99% busy. Of 16,663 questions none failed, and no promise was broken. Both rows of waits failed, with the generator 3 s late, so they have yet to be measured.
 
 ## What went wrong, and what was decided on the way
 
@@ -53,5 +62,6 @@ One device is too few where the servers add much. The two in bold failed the lim
 - The debt of a pool's other chats was counted only once a second pool was in use. With senders as that pool, it would have given named chats four redraws more. It is now always counted.
 - **Left as it is:** all senders of a shared client have one budget. If a seat is lost for good under more than eight of them, the rest wait for their day's end, where a new chat once worked at once.
   A budget for each of the 4,096 slots would end that. But an app that changes its `user` with each chat would then give servers three draws for each of its first 16,000 chats. It was not built.
+- The canary's chats had no names, so a day's probes would all have gone to one seat. No test noticed. It now names each.
 - The retry of a dropped answer is ended for unnamed chats, and not for `Ask` or embeddings. Keeping an answered question's seat for ten minutes would end it, and would send a batch of equal questions to one seat. It was not built.
 - Deleting the matching freed 390 of the phone's lines, and not 1,000. The [shelf](shelf.md), the [queue](senders-queue.md) and the shifts took the rest.
