@@ -36,7 +36,7 @@ Four rules came from asking what a stop of under 10 s could still cost. The simu
 
 - **A starting run announces itself only once it hears a quorum that agrees.** An announcement to a lone voter spoils the agreement between that voter and the run's own seal.
 - **A founder that stops before it sees its manifest leaves its ID on the disk.** Otherwise two quick planned restarts are a break, since the log has used up the seal.
-- **A break waits until a silent replica has been silent for 10 s,** and not a flat 5 s.
+- **A break waits until a silent replica has been silent for 12 s,** and not a flat 5 s.
 - **In life 0 a replica with a sound disk never applies.** A cold start with one slow machine would otherwise be a break.
 
 One more concerns safety: a new process joins life 0 only after the log itself has answered. A whole fleet on a snapshot from before the upgrade would otherwise go on by its stored manifest.
@@ -46,13 +46,15 @@ One more concerns safety: a new process joins life 0 only after the log itself h
 It runs the real core, encodings, journal and founding rule on one clock. *Wild* schedules have old, empty and cloned disks, replaced machines that run on, failing disks and a restored log, and end with a check that a sound quorum accepts tokens.
 *Mild* ones have only stops, pauses and partitions under 10 s, and must lose no token. *Upgrades* begin in life 0.
 
-All 36 removals of a rule are caught, the slowest within 3,400 schedules.
+It passed 100,000 fresh schedules with three replicas and as many with five: 70,000 wild, 20,000 mild and 10,000 upgrades each, from seed 28132500000. They had 2.4 million starts, 459,000 clones,
+215,000 breaks and 11.6 million accepted tokens. All 36 removals of a rule are caught, the slowest within 4,200 schedules.
 
 - **Random schedules were weaker than we thought.** At first 9 of 36 removals of a rule went unnoticed in 1,500 schedules of each size. Voters repair each other's vectors within 250 ms, and a rewrite lasts milliseconds.
   Voters that stop polling, slow commits and a spend just before each fault caught three more. One removal only kept runs from joining, and was dropped. The other five, and one that we added later, needed scripted stories, so a fault of that depth could still escape the random search.
 - **The order of runs has two guards.** Removing the voter's check alone was never caught, since a lower run also sees the higher one in the reply to its Hello, and takes a new number. The weakening removes both.
 - **Every failure of the unweakened code was the simulation's own:** a controller's clock that ran backwards, copies of one frame a round trip, and reports of dead replicas that came after the calm had begun.
-- **The bound of 10 s needs all replicas back.** With only a quorum, the controller first waits out a pause of the others, so the simulation allows 12.5 s.
+- **It missed one timer.** Its stops and starts take no time, so a wait of 10.5 s for a seal passed. On the whole simulated fleet a stop of 9.5 s was a break, and the wait became 12 s.
+- **The bound of 10 s needs all replicas back.** With only a quorum, the controller first waits out a pause of the others, so the simulation allows 14 s.
 
 It does not run the code of `3c689641`. Real fleets of three and five were upgraded, taken back and upgraded again, one server at a time and cold, with empty disks on both sides. Each accepted all its unspent tokens and refused all spent ones.
 
