@@ -61,6 +61,14 @@ Three of the simulation's own rules were wrong:
 - A rollout that is done may leave seats behind. The run now waits until none serves another release, which is stricter.
 - After all issuers lose their disks, the fleet may wait an hour for a key's promise. Such a run now plays that hour.
 
+## What has been played
+
+On the ledger that trusts no disk, 124 fresh seeds from 5,000 on were played, and 60 that were picked because a quorum of the ledger loses its memory or returns on old disks. No token was accepted twice.
+Seeds 1 to 32, which are CI's, passed 151 playings of 151. Nobody has yet played 2,000 in a row.
+
+One failure is open. In seed 5098 a zone is cut off, and seat 0 is then held out for good. Once, a phone with unnamed chats got no answer for two minutes after the fleet had recovered, and no error either until its user gave up. Twelve more playings passed.
+The likely cause is that its sender had made both of the day's paid moves, the second to seat 0. The client's rules would then keep it there for the rest of the day. That has not been confirmed.
+
 ## A new root beside a change of leader
 
 The end-to-end test of rotations [waits that race out](flaky-tests.md). `TestANewRootMeetsAChangeOfTheLogsLeader` plays it, with a root that also adds a TLS authority: every question must be answered, and no two seats may be out at once.
