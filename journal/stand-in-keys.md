@@ -73,4 +73,5 @@ Each phone has at least two questions from its reserve meanwhile, and a third wa
 
 The drill's pool now holds 15 s of tokens under the next key, and lends each phone one. Its first version had a bug: a phone that was lent nothing else was refused an account, and waited out its deadline with no draw.
 `overlapping-faults.json` failed twice before that was found, on cores that it shared with another drill. After the fix it passed, as did `surge.json` and `faults-in-overload.json` with `--probes 0.1`. `faults.json` and `sick-machines.json` had passed before it.
-`wrong-disks.json` kept every promise and row, but its generator shed 15 of 16,727 questions on four cores, as the whole cluster restarted. The drill counts that as a failure.
+`wrong-disks.json` kept every promise and row, but its generator shed 15 of 16,727 questions on four cores, as the whole cluster restarted. The drill counts that as a failure. An earlier run of it, and one of `surge.json` without `--probes`, had shed hundreds and missed a row.
+Alone on those cores, and with the [last fix of the phone](lives-in-the-log.md), `wrong-disks.json` passed with no question lost.
