@@ -56,7 +56,7 @@ Receipts from simulated TDX fleets of `dd575e06` lack `SEPT_VE_DISABLE` and the 
 
 ## A certificate that is not logged
 
-A phone still accepts a seat's certificate that the log does not hold. Three designs were weighed, and none was built:
+A phone accepted a seat's certificate that the log did not hold. Three designs were weighed, and [a fourth](logged-chips.md) was built later:
 
 | Design | Why not |
 |---|---|

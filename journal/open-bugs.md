@@ -18,7 +18,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases) |
-| An unlogged chip | `view.APhoneAcceptsAChipThatTheLogDoesNotName` | [Three designs, none built](evidence-compared.md#a-certificate-that-is-not-logged). That is neither an attempt nor a proof |
 | GPUs' reference values | `platform.AGPUPassesWithAnyMeasurement`. None for NVSwitches | Not built |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Choice](gateway-loops.md) |

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
@@ -48,6 +50,8 @@ type audit struct {
 	Serial uint32 `json:"serial,omitempty"`
 	// Chips has the first that was logged for each seat.
 	Chips map[attest.Seat]evidence.Chip `json:"chips,omitempty"`
+	// ChipRoots are those of the enrolments that follow the last manifest.
+	ChipRoots []tlog.Hash `json:"chip_roots,omitempty"`
 	// Cosigned is the witnesses' time for the last checkpoint that was read to its
 	// end. Every entry from Next on was logged later.
 	Cosigned time.Time `json:"cosigned,omitzero"`
@@ -163,6 +167,7 @@ func (a *audit) read(entry []byte) {
 		a.checkKeys(e)
 		a.checkLedger(e)
 		a.checkSeats(e)
+		a.checkChipRoots(e)
 		a.last, a.Manifest = e, entry
 	default:
 		a.report(true, KindBadEntry, "an entry cannot be read: %v", err)

@@ -8,12 +8,16 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/mod/sumdb/tlog"
+
 	"larchmere.example/blindlot/internal/audit/collateral"
 	"larchmere.example/blindlot/internal/audit/survey"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/enrolments"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -26,6 +30,7 @@ func (a *audit) readEnrolment(e *logentry.Enrolment) {
 	if a.Chips == nil {
 		a.Chips = map[attest.Seat]evidence.Chip{}
 	}
+	a.ChipRoots = append(a.ChipRoots, enrolments.Root(e))
 	var added, forged, changed []attest.Seat
 	for _, c := range e.Certificates {
 		signed := c.Fleet == a.root.Fleet && slices.ContainsFunc(a.root.HardwareAuthorities, c.IssuedBy)
@@ -48,6 +53,21 @@ func (a *audit) readEnrolment(e *logentry.Enrolment) {
 	say(false, added, "chips were enrolled for seats %s")
 	say(true, forged, "no hardware authority signed the chips that were logged for seats %s")
 	say(true, changed, "a second chip was certified for seats %s")
+}
+
+// checkChipRoots checks that each root which a manifest adds is that of an enrolment just before it. Phones accept any chip under a listed root.
+func (a *audit) checkChipRoots(m *manifest.Manifest) {
+	known := a.ChipRoots
+	var root tlog.Hash
+	for roots := cryptobyte.String(a.last.Extension(manifest.ExtensionChips)); roots.CopyBytes(root[:]); {
+		known = append(known, root)
+	}
+	for roots := cryptobyte.String(m.Extension(manifest.ExtensionChips)); roots.CopyBytes(root[:]); {
+		if !slices.Contains(known, root) {
+			a.report(true, KindHardware, "the manifest vouches for chips that no enrolment has logged, under the root %s", root)
+		}
+	}
+	a.ChipRoots = nil
 }
 
 // chipConditions returns what is wrong with the chips of the approval's seats. A chip may take a new seat once its old one has left the approval.

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/enrolments"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
@@ -53,6 +54,23 @@ func TestEachSeatHasOneLoggedChipOfItsOwn(t *testing.T) {
 				t.Errorf("got %v, want %q", alerts, want)
 			}
 		}
+	}
+}
+
+func TestAManifestVouchesOnlyForChipsThatAreLogged(t *testing.T) {
+	w := newWorld(t, 2)
+	w.DemandHardware(evidence.TDX)
+	w.Enrol(w.Certificate(0), w.Certificate(1))
+	w.wantAlerts(w.once())
+
+	// The operator lists the root for one manifest only, which a victim's phone could be shown.
+	hidden := &logentry.Enrolment{Certificates: []attest.Certificate{w.Authority.Enrol(w.Certificate(1), w.Machine(20).ID())}}
+	honest := enrolments.In(w.Log.Manifest())
+	for _, records := range []enrolments.Records{append(honest, enrolments.RecordOf(hidden, 0)), honest} {
+		w.Log.Update(func(m *manifest.Manifest) { enrolments.Set(m, records) })
+	}
+	if alerts := w.once().Alerts; len(alerts) != 1 || !strings.Contains(alerts[0].Text, "no enrolment has logged") {
+		t.Errorf("the alerts are %v", alerts)
 	}
 }
 

@@ -36,6 +36,7 @@ func (j *job) trustRoot() {
 	root, shipped := j.wantedRoot(), j.record(trustRootFile)
 	if shipped == nil {
 		drafting.SetMinApprovalSerial(root, 1) // so that platforms launch nothing before the first approval
+		drafting.DemandLoggedChips(root)
 		if len(j.topology.Pools) > 0 {
 			drafting.DemandPools(root)
 		}

@@ -55,7 +55,7 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		if err := d.followApproval(); err != nil {
 			return err
 		}
-		if err := d.checkEnrolled(); err != nil && !order.Preview { // A preview logs no chips.
+		if err := d.checkEnrolled(d.root); err != nil && !order.Preview { // A preview logs no chips.
 			return err
 		}
 		var effects []api.Effect

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -182,7 +183,7 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 		if well := first.Smaller().Answering(l.picture(first)); next.MinLiveSeats > max(well, d.root.MinLiveSeats) {
 			return problem.New(problem.Conflict, "its floor of %d is over the %d seats that are well", next.MinLiveSeats, well)
 		}
-		if err := d.checkApprovalUnder(next); err != nil {
+		if err := cmp.Or(d.checkApprovalUnder(next), d.checkEnrolled(next)); err != nil {
 			return err
 		}
 		logged.Index = d.log(entry)

@@ -24,6 +24,7 @@ func (c *controller) routes() http.Handler {
 	route("POST", "replica", lead(c, (*leader).replica), mtls.Ledger)
 	route("POST", "directory", lead(c, (*leader).directory), mtls.Gateway, mtls.Operator)
 	route("POST", "release", lead(c, (*leader).release), mtls.Platform, mtls.Operator)
+	route("POST", "enrolment", lead(c, (*leader).enrolment), mtls.Platform)
 	route("POST", "status", lead(c, (*leader).status), mtls.Operator)
 	route("POST", "publish", lead(c, (*leader).publish), mtls.Operator)
 	route("POST", "name", lead(c, (*leader).name), mtls.Operator)

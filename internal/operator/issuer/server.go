@@ -28,6 +28,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 const (
@@ -84,7 +85,7 @@ func newServer(env serve.Env, source keySource, accounts *account.Verifier, q *q
 func (s *server) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+token.RequestPath, s.serveTokens)
-	mux.HandleFunc("GET "+token.DirectoryPath, s.serveDirectory)
+	mux.HandleFunc("GET "+redeem.DirectoryPath, s.serveDirectory)
 	mux.HandleFunc("GET "+token.KeyListPath, s.serveKeyList)
 	return mux
 }
@@ -125,7 +126,7 @@ func requestType(r *http.Request) string {
 // statusOf returns the status that RFC 9578, or its draft for batches, gives a refusal.
 func statusOf(code problem.Code, mediaType string) int {
 	switch {
-	case mediaType != token.RequestType && mediaType != token.BatchRequestType:
+	case mediaType != redeem.RequestType && mediaType != token.BatchRequestType:
 		return http.StatusUnsupportedMediaType
 	case code == problem.StaleKey && mediaType == token.BatchRequestType:
 		return http.StatusBadRequest
@@ -140,8 +141,8 @@ func statusOf(code problem.Code, mediaType string) int {
 func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	mediaType := requestType(r)
 	batch := mediaType == token.BatchRequestType
-	if !batch && mediaType != token.RequestType {
-		return problem.New(problem.Malformed, "the content type must be %s or %s", token.RequestType, token.BatchRequestType)
+	if !batch && mediaType != redeem.RequestType {
+		return problem.New(problem.Malformed, "the content type must be %s or %s", redeem.RequestType, token.BatchRequestType)
 	}
 	if err := s.workers.admit(0); err != nil {
 		return err
@@ -185,7 +186,7 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 
 	status, replyType, reply := http.StatusOK, token.BatchResponseType, issuing.MarshalEntries(signatures)
 	if !batch {
-		replyType, reply = token.ResponseType, signatures[0][:]
+		replyType, reply = redeem.ResponseType, signatures[0][:]
 	}
 	if slices.Contains(signatures, nil) {
 		status = http.StatusPartialContent
@@ -354,7 +355,7 @@ func (s *server) serveDirectory(w http.ResponseWriter, _ *http.Request) {
 		respond.Problem(w, problem.Unavailable)
 		return
 	}
-	w.Header().Set("Content-Type", token.DirectoryType)
+	w.Header().Set("Content-Type", redeem.DirectoryType)
 	w.Header().Set("Cache-Control", "max-age=60")
 	_ = json.NewEncoder(w).Encode(map[string]any{ // a caller that has gone needs no error
 		"issuer-request-uri": token.RequestPath,
@@ -373,7 +374,7 @@ func (s *server) serveKeyList(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	list := issuing.MarshalKeyList(s.comingKeys(m))
-	w.Header().Set("Content-Type", token.KeyListType)
+	w.Header().Set("Content-Type", redeem.KeyListType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(list)))
 	_, _ = w.Write(list) // the phone asks again
 }

@@ -27,6 +27,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 func must[T any](v T, err error) T {
@@ -114,8 +115,8 @@ func (f *fixture) obtain(epoch uint32, n int) (status, tokens int, err error) {
 func TestIssuesUpToTheQuota(t *testing.T) {
 	f := newFixture(t, 41)
 	single := must(token.NewRequest(publicKey(2), 1))
-	w := f.post(token.RequestType, f.bearer, single.Body()[2:])
-	if got, err := single.Finalize(issuing.MarshalBatchResponse([]token.Block{token.Block(w.Body.Bytes())}, 1)); len(got) != 1 || w.Header().Get("Content-Type") != token.ResponseType {
+	w := f.post(redeem.RequestType, f.bearer, single.Body()[2:])
+	if got, err := single.Finalize(issuing.MarshalBatchResponse([]token.Block{token.Block(w.Body.Bytes())}, 1)); len(got) != 1 || w.Header().Get("Content-Type") != redeem.ResponseType {
 		t.Fatalf("single request: %v, %v", w.Header(), err)
 	}
 	for _, want := range [][2]int{{200, 24}, {206, 16}, {429, 0}} {
@@ -217,9 +218,9 @@ func TestStatusesOfTheSpecification(t *testing.T) {
 		want      int
 	}{
 		"another media type":   {"text/plain", good, 415},
-		"another token type":   {token.RequestType, append([]byte{0, 1}, good[4:]...), 422},
-		"wrong size":           {token.RequestType, good[2:200], 422},
-		"unknown key":          {token.RequestType, unlogged[2:], 422},
+		"another token type":   {redeem.RequestType, append([]byte{0, 1}, good[4:]...), 422},
+		"wrong size":           {redeem.RequestType, good[2:200], 422},
+		"unknown key":          {redeem.RequestType, unlogged[2:], 422},
 		"a batch cut short":    {token.BatchRequestType, good[:200], 422},
 		"a batch, unknown key": {token.BatchRequestType, unlogged, 400},
 	} {
@@ -231,7 +232,7 @@ func TestStatusesOfTheSpecification(t *testing.T) {
 
 func TestDirectory(t *testing.T) {
 	w := httptest.NewRecorder()
-	newFixture(t, 1).publicHandler().ServeHTTP(w, httptest.NewRequest(http.MethodGet, token.DirectoryPath, nil))
+	newFixture(t, 1).publicHandler().ServeHTTP(w, httptest.NewRequest(http.MethodGet, redeem.DirectoryPath, nil))
 	if body := w.Body.String(); strings.Count(body, `"token-key"`) != 1 || !strings.Contains(body, base64.URLEncoding.EncodeToString(publicKey(2).Bytes())) {
 		t.Error(body)
 	}

@@ -34,6 +34,9 @@ func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapsh
 	if !v.Root().Hardware {
 		return key.Bundle(c.Certificate, q), nil, nil
 	}
+	if keep := max(attester.CosignaturesBesideProof, v.Root().WitnessQuorum); q.ChipProof != nil && len(q.Checkpoint.Cosignatures) > keep {
+		q.Checkpoint.Cosignatures = q.Checkpoint.Cosignatures[:keep]
+	}
 	bundle, err = attester.HardwareBundle(key, c.Certificate, q, func(data [64]byte) (attest.Evidence, error) {
 		e, err := c.Report(c.Certificate.Chip.Kind, data)
 		if err != nil {
@@ -61,7 +64,7 @@ func (n *node) endsNode(err error) bool {
 	return !n.quotedOnce || !quoted.Root().Hardware || latest.Time().Sub(quoted.Time()) > attest.MaxCheckpointAge*3/4
 }
 
-// termsChanged reports whether two views' approvals ask different things of hardware.
+// termsChanged reports whether two views' approvals ask different things of hardware, or they list different enrolments.
 func termsChanged(a, b *view.Snapshot) bool {
 	terms := func(v *view.Snapshot) []byte {
 		if approval := v.Manifest().Approval; approval.Has(manifest.AnnexHardware) {
@@ -69,7 +72,7 @@ func termsChanged(a, b *view.Snapshot) bool {
 		}
 		return nil
 	}
-	return !bytes.Equal(terms(a), terms(b))
+	return !bytes.Equal(terms(a), terms(b)) || !bytes.Equal(a.Manifest().Extension(manifest.ExtensionChips), b.Manifest().Extension(manifest.ExtensionChips))
 }
 
 // hasRealChip reports whether a seat's reports would come from this machine's processor.

@@ -213,7 +213,14 @@ func (s *seat) quote(ctx context.Context, measurement attest.Measurement, key, g
 			// The quote lasts as long as its checkpoint, by the witnesses' clocks.
 			expiry := v.Time().Add(attest.MaxCheckpointAge)
 			if expiry.Sub(s.env.Now()) > attest.MaxCheckpointAge/2 || s.mirror.Age() < 5*time.Second {
-				q := attest.Quote{Seat: s.number, Measurement: measurement, HPKEKey: key, Checkpoint: v.Checkpoint(), Expiry: expiry}
+				proof, err := s.chipProof(ctx, v)
+				if errors.Is(err, errNotEnrolled) && !refreshed && s.mirror.Refresh(ctx) == nil {
+					refreshed = true
+					continue
+				} else if err != nil {
+					return nil, err
+				}
+				q := attest.Quote{Seat: s.number, Measurement: measurement, HPKEKey: key, Checkpoint: v.Checkpoint(), Expiry: expiry, ChipProof: proof}
 				if gpuEvidence != nil {
 					q.GPUs = sha256.Sum256(gpuEvidence)
 				}

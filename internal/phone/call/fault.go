@@ -301,7 +301,7 @@ func RefusalCode(err error) Code {
 	case view.BelowFloor:
 		return FleetTooSmall
 	case view.Uncertified, view.WrongSeat, view.BadQuote, view.QuoteExpired, view.WrongRelease, view.SeatOut,
-		view.NoReport, view.NotGenuine, view.NoChip, view.Debuggable, view.WrongChip, view.WrongImage, view.OldPatch, view.OldReport:
+		view.NoReport, view.NotGenuine, view.NoChip, view.Debuggable, view.WrongChip, view.UnloggedChip, view.WrongImage, view.OldPatch, view.OldReport:
 		return UntrustedNode
 	default:
 		return UntrustedLog

@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/joint"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 // addView puts a view before a reply that has none.
@@ -126,7 +127,7 @@ func TestABatchOfAnotherMediaTypeIsIgnored(t *testing.T) {
 		f.Intercept = func(req *http.Request) (*http.Response, error) {
 			resp, err := f.Serve(req)
 			if err == nil && req.URL.Path == token.RequestPath {
-				resp.Header.Set("Content-Type", token.ResponseType)
+				resp.Header.Set("Content-Type", redeem.ResponseType)
 			}
 			return resp, err
 		}

@@ -8,6 +8,8 @@ import (
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/enrolments"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
 // DemandHardware gives each seat a simulated chip, has the first trust root demand its report, and logs an approval whose terms it just meets.
@@ -33,4 +35,12 @@ func (f *Fleet) Machine(seat attest.Seat) simvendor.Machine {
 // SignOn returns the bundle that q's seat would make of it on a machine.
 func (f *Fleet) SignOn(m simvendor.Machine, q attest.Quote) []byte {
 	return must(attester.HardwareBundle(f.SeatKey(q.Seat), f.Certificate(q.Seat), q, simvendor.Public().Reporter(m)))
+}
+
+// Enrol logs the certificates in one entry, and has the manifest list it.
+func (f *Fleet) Enrol(certificates ...attest.Certificate) *logentry.Enrolment {
+	entry, m := &logentry.Enrolment{Certificates: certificates}, amend.Clone(f.Log.Manifest())
+	enrolments.Set(m, append(enrolments.In(m), enrolments.RecordOf(entry, f.Log.Size())))
+	f.Log.Append(entry, m)
+	return entry
 }

@@ -66,7 +66,7 @@ func (s RootSigner) Key() RootKey { return s.signer.Key() }
 // Bundle signs q and joins it to the seat's certificate, for a fleet that demands no hardware.
 // It panics if the fleet's name or the HPKE key is over its bound.
 func (s RootSigner) Bundle(cert Certificate, q Quote) []byte {
-	cert.Chip, q.GPUs = evidence.Chip{}, GPUDigest{}
+	cert.Chip, q.GPUs, q.ChipProof = evidence.Chip{}, GPUDigest{}, nil
 	b, _ := s.BeginBundle(cert, q)
 	return b.BytesOrPanic()
 }
@@ -79,6 +79,11 @@ func (s RootSigner) BeginBundle(cert Certificate, q Quote) (_ *cryptobyte.Builde
 	var extensions []byte
 	if q.GPUs != (GPUDigest{}) {
 		extensions = append([]byte(attested.GPUsExtension), q.GPUs[:]...)
+	}
+	if len(q.ChipProof) > 0 {
+		chip := cryptobyte.NewBuilder(append(extensions, attested.ChipExtension...))
+		codec.AddBytes(chip, q.ChipProof)
+		extensions = chip.BytesOrPanic()
 	}
 	codec.AddBytes(b, extensions)
 	quote = b.BytesOrPanic()

@@ -52,7 +52,7 @@ func CheckNoneRestored(lineage []*trustroot.Root, next *trustroot.Root) error {
 
 // MayVoidQuotes reports whether phones under next could refuse a quote that they accept under r.
 func MayVoidQuotes(r, next *trustroot.Root) bool {
-	return next.WitnessQuorum > r.WitnessQuorum || next.Hardware != r.Hardware ||
+	return next.WitnessQuorum > r.WitnessQuorum || next.Hardware != r.Hardware || next.DemandsLoggedChips() != r.DemandsLoggedChips() ||
 		drops(r.Witnesses, next.Witnesses) || drops(r.HardwareAuthorities, next.HardwareAuthorities)
 }
 

@@ -67,6 +67,7 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 		next.Extensions = r.Extensions
 		SetRegions(&next, regions)
 	}
+	DemandLoggedChips(&next)
 	return &next, nil
 }
 
@@ -117,6 +118,13 @@ func SetMinApprovalSerial(r *trustroot.Root, serial uint32) {
 
 // DemandPools makes DemandsPools true.
 func DemandPools(r *trustroot.Root) { r.SetExtension(trustroot.KeyPools, "true") }
+
+// DemandLoggedChips makes DemandsLoggedChips true, if r demands hardware.
+func DemandLoggedChips(r *trustroot.Root) {
+	if r.Hardware {
+		r.SetExtension(trustroot.KeyLoggedChips, "true")
+	}
+}
 
 // SimulateVendor makes Simulated true. The keys are as evidence.ParseVendors takes them.
 func SimulateVendor(r *trustroot.Root, keys map[string][]byte) {

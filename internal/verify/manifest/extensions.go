@@ -19,6 +19,9 @@ const (
 	ExtensionStandIn ExtensionType = 41
 )
 
+// ExtensionChips holds the Merkle root of each enrolment in force. Package enrolments writes it.
+const ExtensionChips ExtensionType = 37
+
 // Extensions holds the extensions that have no field of their own.
 type Extensions map[ExtensionType][]byte
 

@@ -17,6 +17,7 @@ const (
 	keyDevelopment       = "development"
 	KeyMinApprovalSerial = "min_approval_serial"
 	KeyPools             = "pools"
+	KeyLoggedChips       = "logged_chips"
 	keyViews             = "views"
 )
 
@@ -42,6 +43,12 @@ func (r *Root) DemandsPools() bool {
 	return demanded || r.Shifts
 }
 
+// DemandsLoggedChips reports whether a bundle must prove that the log names its chip.
+func (r *Root) DemandsLoggedChips() bool {
+	demanded, _ := extension[bool](r, KeyLoggedChips) // Validate reports a wrong type.
+	return demanded && r.Hardware
+}
+
 // Views returns the whole URLs that serve views, if r lists any apart from its relays.
 func (r *Root) Views() []string {
 	urls, _ := extension[[]string](r, keyViews) // Validate reports a wrong type.
@@ -65,7 +72,7 @@ func (r *Root) SetExtension(key, value string) {
 }
 
 func (r *Root) validateExtensions() error {
-	for _, key := range []string{keyDevelopment, KeyPools} {
+	for _, key := range []string{keyDevelopment, KeyPools, KeyLoggedChips} {
 		if _, err := extension[bool](r, key); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/manifest/enrolments"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
@@ -67,6 +68,15 @@ func TestTheLargestEvidenceFitsItsFormats(t *testing.T) {
 	}
 	if _, err := bundleWith(attester.MaxEvidenceSize + 1); err == nil {
 		t.Error("a bundle holds more than that")
+	}
+	// The largest real evidence fits beside the longest proof.
+	q.ChipProof = enrolments.Prove(&logentry.Enrolment{Certificates: slices.Repeat([]attest.Certificate{cert}, enrolments.MaxSeats)}, cert)
+	if _, err := bundleWith(attester.MaxEvidenceSize); err == nil {
+		t.Error("a bundle is over its bound")
+	}
+	q.Checkpoint.Cosignatures = q.Checkpoint.Cosignatures[:attester.CosignaturesBesideProof]
+	if _, err := bundleWith(2850); err != nil {
+		t.Error(err)
 	}
 	if _, err := logentry.Marshal(&logentry.Enrolment{Certificates: slices.Repeat([]attest.Certificate{cert}, logentry.MaxEnrolled)}); err != nil {
 		t.Error(err)

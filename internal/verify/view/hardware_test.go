@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/enrolments"
+	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -192,11 +193,41 @@ func BenchmarkAdmit(b *testing.B) {
 	}
 }
 
-func TestKnownIssueAPhoneAcceptsAChipThatTheLogDoesNotName(t *testing.T) {
-	f := viewtest.NewFleet(4, start)
-	f.DemandHardware(evidence.SEVSNP)
-	unlogged := f.Machine(20)
-	bundle, _ := attester.HardwareBundle(f.SeatKey(1), f.Authority.Enrol(f.Certificate(1), unlogged.ID()), f.Quote(1, nodeKey, start), simvendor.Public().Reporter(unlogged))
-	_, err := f.Verified(start).Admit(1, bundle, start)
-	known.Issue(t, err == nil, "a second certificate for the seat gave %v", err)
+func TestAPhoneAcceptsOnlyAChipThatTheLogNames(t *testing.T) {
+	forEachKind(t, func(t *testing.T, f *viewtest.Fleet) {
+		drafting.DemandLoggedChips(f.Root)
+		honest, other := f.Machine(1), f.Machine(20)
+		second := f.Authority.Enrol(f.Certificate(1), other.ID())
+		admit := func(c attest.Certificate, m simvendor.Machine, proof []byte) (*view.Recipient, error) {
+			q := f.Quote(1, nodeKey, start)
+			q.ChipProof, q.GPUs = proof, attest.GPUDigest{1}
+			bundle, err := attester.HardwareBundle(f.SeatKey(1), c, q, simvendor.Public().Reporter(m))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return f.Verified(start).Admit(1, bundle, start)
+		}
+		logged := f.Enrol(f.Certificate(0), f.Certificate(1), f.Certificate(2))
+		proof := enrolments.Prove(logged, f.Certificate(1))
+		for name, forged := range map[string][]byte{
+			"no proof": nil, "the honest chip's proof": proof, "a cut proof": proof[:len(proof)-1],
+			"a proof in an entry that is not logged": enrolments.Prove(&logentry.Enrolment{Certificates: []attest.Certificate{second}}, second),
+		} {
+			if _, err := admit(second, other, forged); !errors.Is(err, view.UnloggedChip) {
+				t.Errorf("a second certificate with %s: %v", name, err)
+			}
+		}
+		r, err := admit(f.Certificate(1), honest, proof)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.Enrol(f.Certificate(3))
+		if _, err := f.Verified(start).Renew(r, start); err != nil {
+			t.Errorf("after another seat's enrolment: %v", err)
+		}
+		f.Log.Update(func(m *manifest.Manifest) { enrolments.Set(m, enrolments.In(m)[1:]) })
+		if _, err := f.Verified(start).Renew(r, start); !errors.Is(err, view.UnloggedChip) {
+			t.Errorf("once its entry is no longer listed: %v", err)
+		}
+	})
 }

@@ -11,7 +11,10 @@
 // package seal, which no node links.
 package envelope
 
-import "larchmere.example/blindlot/internal/wire/envelope/layout"
+import (
+	"larchmere.example/blindlot/internal/verify/nodeid"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
+)
 
 //nolint:revive // Package layout describes each.
 type (
@@ -34,30 +37,25 @@ type (
 
 // The sizes, limits and fields of package layout.
 const (
-	MaxMessage      = layout.MaxMessage
-	ResumeSize      = layout.ResumeSize
-	PreambleSize    = layout.PreambleSize
-	V1              = layout.V1
-	V2              = layout.V2
-	MaxQuestion     = layout.MaxQuestion
-	HeaderSize      = layout.HeaderSize
-	AnswerHeadSize  = layout.AnswerHeadSize
-	ChunkRoom       = layout.ChunkRoom
-	MaxPart         = layout.MaxPart
-	PartHeaderSize  = layout.PartHeaderSize
-	KindRead        = layout.KindRead
-	KindCancel      = layout.KindCancel
-	KindPart        = layout.KindPart
-	FieldPrefix     = layout.FieldPrefix
-	ChatField       = layout.ChatField
-	KeepField       = layout.KeepField
-	HistoryField    = layout.HistoryField
-	PartField       = layout.PartField
-	LingerField     = layout.LingerField
-	KeptField       = layout.KeptField
-	MaxHistoryParts = layout.MaxHistoryParts
-	SecretSize      = layout.SecretSize
-	PartKeySize     = layout.PartKeySize
+	MaxMessage     = layout.MaxMessage
+	ResumeSize     = layout.ResumeSize
+	V1             = layout.V1
+	V2             = layout.V2
+	MaxQuestion    = layout.MaxQuestion
+	AnswerHeadSize = layout.AnswerHeadSize
+	ChunkRoom      = layout.ChunkRoom
+	MaxPart        = layout.MaxPart
+	KindRead       = layout.KindRead
+	KindCancel     = layout.KindCancel
+	KindPart       = layout.KindPart
+	FieldPrefix    = layout.FieldPrefix
+	ChatField      = layout.ChatField
+	KeepField      = layout.KeepField
+	HistoryField   = layout.HistoryField
+	PartField      = layout.PartField
+	LingerField    = layout.LingerField
+	KeptField      = layout.KeptField
+	SecretSize     = layout.SecretSize
 )
 
 // Its errors.
@@ -68,3 +66,19 @@ var (
 
 // NewSecret returns a random Secret.
 func NewSecret() Secret { return layout.NewSecret() }
+
+// The sizes that only readers of envelopes need.
+const (
+	// HeaderSize is how much of an envelope ParseHeader needs.
+	HeaderSize = 1 + 4 + len(nodeid.KeyID{}) + 2
+	// encSize is that of an encapsulated MLKEM768-X25519 key.
+	encSize = 1120
+	// PartHeaderSize is the size of every PartHeader.
+	PartHeaderSize = 2 + 4 + len(layout.PartID{}) + 4
+	// MaxHistoryParts is how many parts the largest history takes.
+	MaxHistoryParts = (layout.MaxQuestion + layout.MaxPart - 1) / layout.MaxPart
+	// PartKeySize is the size of an encoded PartKey.
+	PartKeySize = layout.SecretSize + len(layout.PartID{}) + 4
+	// PreambleSize is the size of every Preamble.
+	PreambleSize = layout.SecretSize + PartKeySize
+)

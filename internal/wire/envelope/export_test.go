@@ -4,7 +4,7 @@ import "larchmere.example/blindlot/internal/wire/envelope/layout"
 
 // What the tests in package envelope_test need of the inside.
 const (
-	EncSize        = layout.EncSize
+	EncSize        = encSize
 	LengthSize     = layout.LengthSize
 	MaxDoubling    = layout.MaxDoubling
 	MinRequestRoom = layout.MinRequestRoom

@@ -73,7 +73,7 @@ func (o *RequestOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	}
 	if o.context == nil {
 		var full bool
-		src, full = stream.Gather(&o.prefix, src, HeaderSize+layout.EncSize)
+		src, full = stream.Gather(&o.prefix, src, HeaderSize+encSize)
 		if !full {
 			return dst, chunk.Incomplete(end)
 		}

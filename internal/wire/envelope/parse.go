@@ -66,5 +66,5 @@ func ParsePartKey(p []byte) PartKey {
 
 // RequestSize returns the sealed size of a request with n bytes of plaintext.
 func RequestSize(n int) int {
-	return HeaderSize + layout.EncSize + layout.PaddedSize(layout.RequestRoom(n))
+	return HeaderSize + encSize + layout.PaddedSize(layout.RequestRoom(n))
 }

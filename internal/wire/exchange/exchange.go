@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 // The constants of package asks.
@@ -76,7 +77,7 @@ func Reply(status int, mediaType string, unspent bool, content []byte) []byte {
 		head.Header = append(head.Header, bhttp.Field{Name: TokenField, Value: Unspent})
 	}
 	if status == http.StatusUnauthorized {
-		head.Header = append(head.Header, bhttp.Field{Name: "www-authenticate", Value: token.Authenticate})
+		head.Header = append(head.Header, bhttp.Field{Name: "www-authenticate", Value: redeem.Authenticate})
 	}
 	message := head.Append(make([]byte, 0, ReplySize), content)
 	if len(message) > ReplySize {

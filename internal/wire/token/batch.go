@@ -9,14 +9,10 @@ import (
 
 // Where and how an issuer is asked.
 const (
-	RequestPath   = "/v1/token-request"
-	DirectoryPath = "/.well-known/private-token-issuer-directory"
+	RequestPath = "/v1/token-request"
 
-	RequestType       = "application/private-token-request"
-	ResponseType      = "application/private-token-response"
 	BatchRequestType  = "application/private-token-generic-batch-request"
 	BatchResponseType = "application/private-token-generic-batch-response"
-	DirectoryType     = "application/private-token-issuer-directory"
 )
 
 const (

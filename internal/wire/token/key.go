@@ -98,7 +98,6 @@ func (k *PublicKey) WithMultiplier(prepare func(*bigmod.Modulus) modn.Multiplier
 // A phone uses only those that its manifest names. Issuers older than this path answer 404.
 const (
 	KeyListPath = "/v1/token-keys"
-	KeyListType = "application/octet-stream"
 	// MaxKeyListSize bounds the reply.
 	MaxKeyListSize = 32 * ModulusSize
 )

@@ -72,10 +72,6 @@ func (t Token) Digest() [32]byte {
 // Scheme begins the headers of RFC 9577.
 const Scheme = "PrivateToken "
 
-// Authenticate is the value of the WWW-Authenticate header of a refusal. It names no
-// key, since a phone takes that from the manifest alone.
-var Authenticate = Scheme + `challenge="` + base64.URLEncoding.EncodeToString([]byte(Challenge)) + `"`
-
 // Authorization returns the value of the Authorization header that spends t.
 func (t Token) Authorization() string {
 	return Scheme + `token="` + base64.URLEncoding.EncodeToString(t.Marshal()) + `"`

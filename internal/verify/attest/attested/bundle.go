@@ -24,8 +24,10 @@ const (
 	// quote's life whatever its expiry says.
 	MaxCheckpointAge = time.Hour
 
-	// GPUsExtension is the type and the length of a quote's first extension. Readers skip any others.
+	// GPUsExtension is the type and the length of a quote's first extension. Readers skip any that they do not know.
 	GPUsExtension = "\x01\x00\x20"
+	// ChipExtension is the type of its second.
+	ChipExtension = "\x02"
 )
 
 // A GPUDigest is the SHA-256 of the evidence of a platform's GPUs.
@@ -42,6 +44,8 @@ type Quote struct {
 	Expiry     time.Time // whole seconds
 	// GPUs is zero unless the platform has verified any.
 	GPUs GPUDigest
+	// ChipProof shows that the seat's chip is logged, in the form that package view reads. It may be empty.
+	ChipProof []byte
 }
 
 // A Bundle is a seat's certificate and quote, parsed but not verified.
@@ -77,7 +81,11 @@ func ParseBundle(data []byte) (*Bundle, error) {
 		codec.ReadBytes(&s, &q.HPKEKey) && len(q.HPKEKey) <= MaxHPKEKeySize &&
 		q.Checkpoint.Read(&s) && codec.ReadTime(&s, &q.Expiry) && codec.ReadBytes(&s, &extensions)
 	if digest, has := bytes.CutPrefix(extensions, []byte(GPUsExtension)); has {
-		ok = ok && copy(q.GPUs[:], digest) == len(q.GPUs)
+		ok = ok && (*cryptobyte.String)(&digest).CopyBytes(q.GPUs[:])
+		extensions = digest
+	}
+	if proof, has := bytes.CutPrefix(extensions, []byte(ChipExtension)); has {
+		ok = ok && codec.ReadBytes((*cryptobyte.String)(&proof), &q.ChipProof)
 	}
 	b.signed = quote[:len(quote)-len(s)]
 	ok = ok && s.CopyBytes(b.signature[:])

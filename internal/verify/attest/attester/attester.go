@@ -10,12 +10,17 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign/signing"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
-// MaxEvidenceSize bounds a chip's report and certificate together. The largest real ones have about 2,840 bytes.
+// MaxEvidenceSize bounds a chip's report and certificate together. The largest real ones have about 2,840 bytes,
+// which fit beside the longest proof of a chip and CosignaturesBesideProof.
 const MaxEvidenceSize = 3030
+
+// CosignaturesBesideProof is how many a quote keeps if it has a proof of its chip, unless the quorum is larger.
+const CosignaturesBesideProof = 7
 
 // A Reporter has a chip report on some data.
 type Reporter func(data [64]byte) (attest.Evidence, error)
@@ -35,7 +40,11 @@ func HardwareBundle(s attest.RootSigner, cert attest.Certificate, q attest.Quote
 	}
 	codec.AddBytes(b, e.Report)
 	codec.AddBytes(b, e.Certificate)
-	return b.Bytes()
+	bundle, err := b.Bytes()
+	if over := len(bundle) - nodeid.MaxHardwareBundleSize; over > 0 {
+		return nil, fmt.Errorf("the bundle is %d bytes too large for the chip's proof: lower the quorum of witnesses to %d", over, CosignaturesBesideProof)
+	}
+	return bundle, err
 }
 
 // An AuthoritySigner is the hardware authority's private key.

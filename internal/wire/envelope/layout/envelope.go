@@ -25,13 +25,9 @@ const (
 	MaxQuestion = outer.MaxQuestion
 	// MaxMessage bounds an envelope's plaintext: a question and its framing.
 	MaxMessage = MaxQuestion + 64<<10
-	// HeaderSize is how much of an envelope ParseHeader needs.
-	HeaderSize = 1 + 4 + len(nodeid.KeyID{}) + 2
 	// AnswerHeadSize is the size of the version and the nonce that precede an answer's chunks.
 	AnswerHeadSize = 1 + len(Nonce{})
 
-	// EncSize is that of an encapsulated MLKEM768-X25519 key.
-	EncSize    = 1120
 	keySize    = 32
 	cipherSize = keySize + chunk.NonceSize
 )

@@ -16,8 +16,6 @@ import (
 const (
 	// MaxPart bounds a part's content. Nobody has paid for a part when it arrives.
 	MaxPart = 8 << 20
-	// PartHeaderSize is the size of every PartHeader.
-	PartHeaderSize = 2 + 4 + len(PartID{}) + 4
 )
 
 // ErrPartTooLarge refuses a part of more than MaxPart bytes.

@@ -110,9 +110,6 @@ type Preamble struct {
 	Part PartKey
 }
 
-// PreambleSize is the size of every Preamble.
-const PreambleSize = SecretSize + PartKeySize
-
 // Append appends the encoding of p.
 func (p Preamble) Append(dst []byte) []byte {
 	return p.Part.append(append(dst, p.Secret[:]...))

@@ -22,13 +22,9 @@ const (
 )
 
 const (
-	// MaxHistoryParts is how many parts the largest history takes.
-	MaxHistoryParts = (MaxQuestion + MaxPart - 1) / MaxPart
 
 	// SecretSize is the size of a Secret.
 	SecretSize = len(Secret{})
-	// PartKeySize is the size of an encoded PartKey.
-	PartKeySize = SecretSize + len(PartID{}) + 4
 )
 
 var (

@@ -1,4 +1,4 @@
-// Package redeem is the gateway's end of package token's Authorization header.
+// Package redeem holds what only issuers and gateways need of package token: their end of the Authorization header, and RFC 9578's other names.
 package redeem
 
 import (
@@ -8,6 +8,19 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
+
+// An issuer's directory, a request for one token and its response, and the list at token.KeyListPath.
+const (
+	DirectoryPath = "/.well-known/private-token-issuer-directory"
+	DirectoryType = "application/private-token-issuer-directory"
+	RequestType   = "application/private-token-request"
+	ResponseType  = "application/private-token-response"
+	KeyListType   = "application/octet-stream"
+)
+
+// Authenticate is the value of the WWW-Authenticate header of a refusal. It names no
+// key, since a phone takes that from the manifest alone.
+var Authenticate = token.Scheme + `challenge="` + base64.URLEncoding.EncodeToString([]byte(token.Challenge)) + `"`
 
 // ParseAuthorization decodes the token in an Authorization header. It does not
 // verify it.
