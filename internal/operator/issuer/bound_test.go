@@ -9,6 +9,7 @@ import (
 
 	phonewallet "larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -249,8 +250,8 @@ func TestKnownIssueAPhoneThatNamesNoReserveGetsNoneAfterAFullDay(t *testing.T) {
 	t.Skip("expected to fail: the reserve is a day short")
 }
 
-// leftAfterARepeat has two issuers in turn sign one request for 32 tokens, and so many of them crash. It returns what is left of the quota.
-func (f *fleet) leftAfterARepeat(crashes int) (left int) {
+// signTwice has two issuers in turn sign one request for 32 tokens, and so many of them crash.
+func (f *fleet) signTwice(crashes int) {
 	request := must(token.NewRequest(dailyKeys()[f.latest().Token.Epoch].Public(), 32))
 	for i := range 2 {
 		s := f.issuers[i]
@@ -263,15 +264,21 @@ func (f *fleet) leftAfterARepeat(crashes int) (left int) {
 			s.quota = newQuota(f, 256) // it crashes, and its reply is lost
 		}
 	}
+}
+
+// leftAt takes what one issuer can still give of the quota.
+func (f *fleet) leftAt(issuer int) (left int) {
 	for n := 1; n > 0; left += n {
-		n, _ = f.issuers[crashes].quota.takeFor(f.t.Context(), must(quotaEpoch(f.latest(), f.witnessed())), ada, slotSize)
+		n, _ = f.issuers[issuer].quota.takeFor(f.t.Context(), must(quotaEpoch(f.latest(), f.witnessed())), ada, slotSize)
 	}
 	return left
 }
 
 func TestARepeatIsFreeAfterTheIssuerThatSignedItHasGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if left := newFleet(t, 256).leftAfterARepeat(2); left != 256-32 {
+		f := newFleet(t, 256)
+		f.signTwice(2)
+		if left := f.leftAt(2); left != 256-32 {
 			t.Errorf("one batch of 32 left %d tokens of 256", left)
 		}
 	})
@@ -281,8 +288,36 @@ func TestARepeatIsFreeThoughNoPeerHeardThatItWasSigned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t, 256)
 		f.peersCut = true
-		if left := f.leftAfterARepeat(1); left != 256-32 {
+		f.signTwice(1)
+		if left := f.leftAt(1); left != 256-32 {
 			t.Errorf("one batch of 32 left %d tokens of 256", left)
 		}
+	})
+}
+
+func TestARepeatStaysFreeIfTheIssuerThatUndidItsChargeCrashesLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, dir := newFleet(t, 256), t.TempDir()
+		f.peersCut = true
+		q, crash := runOn(t, f, dir)
+		f.issuers[1].quota = q
+		f.signTwice(1)
+		time.Sleep(3 * sweepEvery)
+		crash()
+		f.issuers[1].quota, _ = runOn(t, f, dir)
+		if left := f.leftAt(1); left != 256-32 {
+			t.Errorf("one batch of 32 left %d tokens of 256", left)
+		}
+	})
+}
+
+// The charge that is undone is credit, which reaches the disk only a second later.
+func TestKnownIssueARepeatIsChargedIfNoPeerHeardAndBothIssuersCrashAtOnce(t *testing.T) {
+	known.Simulate(t, func(t *testing.T) {
+		f := newFleet(t, 256)
+		f.peersCut = true
+		f.signTwice(2)
+		left := f.leftAt(2)
+		known.Issue(t, left == 256-2*32, "one batch of 32 left %d tokens of 256", left)
 	})
 }
