@@ -77,7 +77,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | Texts between tags | [The template writes two values alike](calls-without-guessing.md) | `model.ATextBetweenTagsEndsWhereItsModelMeant` |
 | A restored `Storage` | [It looks like a gateway that lies](bugs/own-storage-can-be-sent-to-issuer.md) | `scenario.ARestoreOfEveryRecordRefillsTheBudget` |
 | A quota that ends while an issuer is down | [That issuer may hold credit](bugs/doubt-was-quota-exceeded.md) | |
-| An issuer's crash | [A crash before the reply looks like one after it](lost-data-that-stays.md#tokens-and-quota). Storing [its own credit](bugs/planned-restart-loses-credit.md) or [a peer's](bugs/crash-loses-peers-credit.md) would let a copy of the disk give it twice | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit` |
+| An issuer's crash | [A crash before the reply looks like one after it](lost-data-that-stays.md#tokens-and-quota). Storing [its own credit](bugs/planned-restart-loses-credit.md) or [a peer's](bugs/crash-loses-peers-credit.md) would let a copy of the disk give it twice | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit`, `issuer.ARepeatIsChargedIfNoPeerHeardAndBothIssuersCrashAtOnce` |
 | Three copies, and a cut upload | A token may be lost, and [each cure costs more](issuers-in-faults.md#tokens-that-are-lost-and-stay-so) | `ledger.ThreeCopiesCanEachWinOneVote`, `gateway.AnUploadThatIsCutAfter96KiBCostsItsToken` |
 | A stopped shard's quota, and a contested slot | [Only that shard knows what was used](issuers-in-faults.md#a-stopped-shard) | |
 | A lagging deputy charges the reserve | [The other choice stops issuance while the log is down](fresh-checkpoints.md). No bound on the quota breaks | `issuer.ALaggingDeputyMakesTheNewKeyPassForAComingOne` |
