@@ -173,6 +173,7 @@ So are its paths and the names of its tests: older entries come from before the 
 ## Checking and measuring
 
 - [history-checker](history-checker.md): A checker that shares nothing with the product
+- [whole-fleet-simulation](whole-fleet-simulation.md): One simulation of the whole fleet
 - [timing](timing.md): Testing our own arithmetic for timing
 - [specification-review](specification-review.md): Reading the code against its specifications
 - [protocol-review](protocol-review.md): A review of the new protocol
