@@ -108,3 +108,19 @@ By the medians an answer costs 19% more. But the host stole time in every run of
 | A chunk's added delay, p50 in ms | 6.6, 6.7, 6.9 | 17.4, 17.5, 17.4 |
 
 By those medians an answer costs 2% more, and the issuer 18% more, much as before the last fixes.
+
+## The new ledger, memory and chats, beside `3c689641`
+
+`21c67af5` and `3c689641` took turns on a quiet guest of 32 cores, on 25 s of `peak.json` at 2,400 questions a second on 80 nodes, with `--probes 0.1` and the drill's engine. No question failed.
+The host stole 3% of the time in the release's third run, and under 0.4% in the others.
+
+| | `3c689641` | `21c67af5` |
+|---|---|---|
+| µs an answer, all roles | 3,911; 3,766; 3,982 | 3,627; 3,390; 3,695 |
+| The ledger's | 414; 397; 404 | 199; 182; 206 |
+| The issuers' | 604; 585; 614 | 587; 541; 598 |
+| Added wait, p50 in ms | 10.0; 9.9; 11.1 | 8.8; 8.3; 9.1 |
+| p99 | 23.4; 23.3; 28.6 | 21.0; 19.9; 21.0 |
+
+The fixes cost this path nothing. The ledger's half and the millisecond are the sync that ballots no longer wait for, which [its entry](ledger-lives.md) times by itself.
+The drill's questions are not real photos, and no model ran. So this leaves out the 7 ms that phone and node each now take to check a JPEG of 300 KB, and vLLM's path.
