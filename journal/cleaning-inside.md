@@ -19,6 +19,10 @@ The cleaners rebuilt each file from allowed parts, but copied each part whole, a
 
 That is about 7 ms for 300 KB, on the phone and again on the node. The node had decoded every JPEG for llama.cpp to see whether it was cut short, with three exceptions where Go's decoder could not tell. Counting proves the same for every server, so that code went, and a cut JPEG now fails on the phone, before a token is spent.
 
+Counting was at first bounded only by 100 scans and 256 megapixels. A progressive file of 570 KB then took 4.6 s, and a question can hold 50 of them. One of 2 MB took 134 MB, in each slot at once.
+Now such scans may visit 64 blocks for each byte kept, and the same file is refused in 0.4 s. Blank pages from libjpeg and mozjpeg pass. Progressive pictures over 16 megapixels are counted one at a time.
+Likewise a PNG of 32 KB took 119 MB to read its packed EXIF. The room for such text now follows the file's size, and that file takes 4 MB.
+
 ## The rest
 
 | Container | Now |
@@ -39,7 +43,9 @@ Orientations are read, and not refused, as Pillow reads them: EXIF first, and th
 ## How it was checked
 
 386 files from cjpeg, jpegtran, ImageMagick, ffmpeg, cwebp, libheif, avifenc, SVT-AV1, LAME and ExifTool, most of them JPEGs of each size, sampling and kind of scan. Four are refused, as meant: arithmetic coding, two lossless JPEGs and GSM. Each other decoded to the same pixels or samples after cleaning, and a second cleaning changed nothing.
-Each JPEG was also cleaned with a trailer in place of its end marker, and gave the same bytes, but for a progressive one that leaves out detail, which is refused. Each was refused with its last coded byte missing. No file from a real phone was tried.
+Each JPEG was also cleaned with a trailer in place of its end marker, and gave the same bytes, but for a progressive one that leaves out detail, which is refused. Each was refused with its last coded byte missing.
+A second tester compared the cleaners with those of `3c689641` on 949 files from the tests of Pillow, pillow-heif, mutagen and Debian's forensics samples, with photos from real phones among them.
+Six were newly refused: two bitmaps of OS/2, a lossless JPEG, a TIFF of WebP, a cut JPEG and a corrupt one. One MP3 lost a further frame, and three PNGs gained their orientation.
 
 ## What stays
 

@@ -23,7 +23,8 @@ func cleanPNG(data []byte) (Photo, error) {
 	const framing = 12 // a chunk's length, name and checksum
 	p := Photo{Type: "image/png", Data: append(make([]byte, 0, len(data)), pngSignature...)}
 	var turns orientations
-	pixelsAt, textRoom := 0, int64(32<<20)
+	// Packed text can grow a thousandfold, so the room for it follows the file's size.
+	pixelsAt, textRoom := 0, min(128<<10+64*int64(len(data)), 8<<20)
 	for rest := data[len(pngSignature):]; len(rest) >= framing; {
 		chunk, ok := section(rest, 0, framing+uint64(binary.BigEndian.Uint32(rest)))
 		if !ok {

@@ -236,6 +236,9 @@ func TestAnOrientationOutsideEXIFIsKept(t *testing.T) {
 	if _, err := Clean(withText("zTXt", "Raw profile type exif\x00\x00", packed(strings.Repeat("0", 33<<20)))); err == nil {
 		t.Error("a profile too large to read was passed over")
 	}
+	if _, err := Clean(withText("zTXt", "Raw profile type exif\x00\x00", packed(strings.Repeat("0", 1<<20)))); err == nil {
+		t.Error("a file of 1 KB had 1 MB inflated")
+	}
 	tiff := tiffOf("a"+xmp, map[uint16]int{256: 1, 273: 8, 279: 1, tagXMP: 9}, 1)
 	copy(tiff[len(tiff)-14:], "\x01\x00"+le32(len(xmp)))
 	if _, err := Clean(tiff); err == nil || !strings.Contains(err.Error(), "upright") {

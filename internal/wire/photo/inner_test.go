@@ -34,6 +34,8 @@ func TestAJPEGKeepsEveryByteOfItsScansAndNoOther(t *testing.T) {
 		for seed := range uint64(50) { // a panorama's trailer, with a video
 			variants = append(variants, slices.Concat(unended, []byte("\x00\x00\x01\x0aSECRET"), noise(rand.New(rand.NewPCG(seed, 0)), 5000)))
 		}
+		// A padded comment before each scan, and so also between two.
+		variants = append(variants, bytes.ReplaceAll(file, []byte("\xff\xda"), []byte("\xff\xff\xfe\x00\x08SECRET\xff\xda")))
 		// Stray bytes and padding before each marker that ends coded data.
 		var strays []byte
 		rest := file[bytes.Index(file, []byte("\xff\xda"))+2:]
@@ -61,6 +63,9 @@ func TestAJPEGWhoseEndCannotBeShownIsRefused(t *testing.T) {
 	if _, err := Clean([]byte(strings.Replace(picture, "\xff\xc0", "\xff\xc9", 1))); !errors.Is(err, errCoding) {
 		t.Errorf("arithmetic coding gave %v", err)
 	}
+	if _, err := Clean([]byte(strings.Replace(picture, "\xff\xc4", "\xff\xfe", 1))); !errors.Is(err, errCoding) {
+		t.Errorf("a file with no tables gave %v", err)
+	}
 	for name, file := range map[string]string{
 		"no frame":                  "\xff\xd8\xff\xda\x00\x02SECRET\xff\xd9",
 		"words after a quantizer":   phototest.JPEG("a", "\xff\xdb\x00\x49\x01"+strings.Repeat("\x01", 64)+"SECRET"),
@@ -69,6 +74,50 @@ func TestAJPEGWhoseEndCannotBeShownIsRefused(t *testing.T) {
 		if _, err := Clean([]byte(file)); !errors.Is(err, errDamaged) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// blankPage returns a progressive JPEG whose blocks take one bit each in its first scan, and next to none in so many further scans.
+func blankPage(side, scans int) []byte {
+	const longestRun = 1 << 14 // of blocks with no more coefficients, which takes 15 bits
+	size, blocks := binary.BigEndian.AppendUint16(nil, uint16(side)), side*side/64
+	oneCode := "\x01" + strings.Repeat("\x00", huffmanCounts-1)
+	file := appendSegment([]byte{0xff, markerStart}, markerProgressive, slices.Concat([]byte{8}, size, size), []byte{1, 0, 0x11, 0})
+	file = appendSegment(file, markerHuffman, []byte("\x00"+oneCode+"\x00"), []byte("\x10"+oneCode+"\xe0"))
+	file = append(appendSegment(file, markerScan, []byte{1, 0, 0, 0, 0, 0}, nil), make([]byte, blocks/8)...)
+	for range scans {
+		file = append(appendSegment(file, markerScan, []byte{1, 0, 0, 1, 63, 0x21}, nil), make([]byte, (blocks/longestRun*15+7)/8)...)
+	}
+	return append(file, 0xff, markerEnd)
+}
+
+func TestAJPEGCannotAskForWorkOutOfProportionToItsSize(t *testing.T) {
+	if p, err := Clean(blankPage(2048, 6)); err != nil || !bytes.Equal(p.Data, blankPage(2048, 6)) {
+		t.Errorf("a blank page gave %v", err)
+	}
+	if _, err := Clean(blankPage(2048, maxScans-1)); err == nil {
+		t.Error("a file of 10 KB had 6 million blocks counted")
+	}
+}
+
+func TestLargeProgressiveJPEGsAreCountedOneAtATimeAndHoldUpNoOthers(t *testing.T) {
+	countingLarge.Lock()
+	done := make(chan error, 1)
+	go func() {
+		_, err := Clean(blankPage(5120, 1))
+		done <- err
+	}()
+	for range 10 { // These are several times as much work.
+		if _, err := Clean(blankPage(4096, 1)); err != nil {
+			t.Error(err)
+		}
+	}
+	if len(done) > 0 {
+		t.Error("two large pictures were counted at once")
+	}
+	countingLarge.Unlock()
+	if err := <-done; err != nil {
+		t.Error(err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 )
 
 // JPEG's markers, from ITU-T T.81, table B.1.
@@ -26,10 +27,16 @@ const (
 )
 
 const (
-	// maxScans and maxProgressive, in pixels, bound the work and memory of a progressive picture, whose scans can pass over every block in a few bytes.
-	maxScans, maxProgressive = 100, 256 << 20
-	jfifSize, adobeSize      = 12, 12
+	// A progressive scan can pass over every block in a few bytes, so such scans may visit only visitsPerByte blocks for each byte kept so far.
+	// A blank page in five such scans takes 40.
+	maxScans, visitsPerByte = 100, 64
+	// Counting a progressive picture takes up to half a byte for each pixel. These two are in pixels.
+	largeProgressive, maxProgressive = 16 << 20, 256 << 20
+	jfifSize, adobeSize              = 12, 12
 )
+
+// countingLarge is held while a large progressive picture is counted, so that many at once cannot fill the memory.
+var countingLarge sync.Mutex
 
 // A jpegFile is a JPEG being cleaned.
 type jpegFile struct {
@@ -43,7 +50,8 @@ type jpegFile struct {
 	components []*component
 	units      int // in a scan of several components
 	scans      int
-	scansEnd   int // in body
+	visits     int64 // to blocks, by the scans that may pass over them for nothing
+	scansEnd   int   // in body
 }
 
 // cleanJPEG keeps the first picture's tables, frame and scans. Gain maps, depth maps and video follow its end, and go.
@@ -85,6 +93,8 @@ func (j *jpegFile) read(data []byte) error {
 		}
 		rest = rest[len(segment):]
 		switch marker, body := segment[1], segment[4:]; {
+		case marker == markerScan && j.kind != 0 && j.tables == [2][4]*huffman{}: // a webcam's frame, which leaves its tables to the decoder
+			return errCoding
 		case marker == markerScan:
 			j.body = append(j.body, segment...)
 			rest, ok = j.readScan(body, rest)
@@ -94,6 +104,10 @@ func (j *jpegFile) read(data []byte) error {
 			j.interval, j.body = int(binary.BigEndian.Uint16(body)), appendSegment(j.body, marker, body[:2], nil)
 		case marker >= markerBaseline && marker <= markerProgressive:
 			j.body, ok = append(j.body, segment...), j.readFrame(marker, body)
+			if ok && marker == markerProgressive && j.pixels > largeProgressive {
+				countingLarge.Lock()
+				defer countingLarge.Unlock() // A file has only one sound frame.
+			}
 		case marker > markerProgressive && marker <= markerLastFrame: // lossless, arithmetic or hierarchical
 			return errCoding
 		case marker == markerJFIF && has(body, 0, "JFIF\x00") && len(body) >= jfifSize+2:
@@ -199,6 +213,9 @@ func (j *jpegFile) readScan(header, rest []byte) (_ []byte, ok bool) {
 	units := j.units
 	if len(components) == 1 {
 		units = components[0].blocks
+	}
+	if j.visits += int64(units * min(s.first, 1)); j.visits > visitsPerByte*int64(len(j.body)) {
+		return nil, false
 	}
 	for from, step := 0, cmp.Or(j.interval, units); from < units && components != nil; from += step {
 		if from > 0 {
