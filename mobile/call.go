@@ -71,6 +71,7 @@ type Answer struct {
 	LogRoot        string
 	SealedAtMillis int64  // since 1970, by the device's clock
 	Receipt        []byte // JSON, for "blindlot verify"
+	LingerRefused  bool   // the node had no room to wait for a sleeping app, and waits only the usual 8 s
 }
 
 // A Listener receives an answer in pieces, on the thread of the call. If the answer is UTF-8, so is each piece.
@@ -146,5 +147,6 @@ func newAnswer(body []byte, status int, d client.Details) (*Answer, error) {
 	return &Answer{
 		Body: body, Status: status, Pool: d.Pool, Hardware: d.Hardware, Seat: int64(d.Seat), LiveSeats: d.LiveSeats, Measurement: d.Measurement,
 		LogSize: int64(d.Checkpoint.Size), LogRoot: d.Checkpoint.Root, SealedAtMillis: d.Receipt.SealedAt.UnixMilli(), Receipt: receipt,
+		LingerRefused: d.LingerRefused,
 	}, err
 }

@@ -70,6 +70,18 @@ func TestAskAndChat(t *testing.T) {
 	}
 }
 
+func TestAnAppLearnsThatAFullNodeRefusedItsLinger(t *testing.T) {
+	f := fabrictest.New(t, 1)
+	f.ConfigureNodes(`{"answer_mib": 1}`)
+	f.Linger = 2 * time.Minute
+	c := start(t, f, accountFunc(func() (string, error) { return fabrictest.Account, nil }))
+	for _, refused := range []bool{false, true} { // The first answer is kept for its phone, and leaves no whole MiB.
+		if answer, err := c.NewCall(0).Ask([]byte("q")); err != nil || answer.LingerRefused != refused {
+			t.Fatalf("got %+v, %v; want a refusal: %v", answer, err, refused)
+		}
+	}
+}
+
 func TestANamedChatKeepsItsSeatWhateverItsWords(t *testing.T) {
 	c := start(t, fabrictest.New(t, 2000), nil)
 	seats := map[int64]bool{}

@@ -195,6 +195,7 @@ private fun verificationOf(answer: mobile.Answer) = Verification(
     liveSeats = answer.liveSeats.toInt(),
     pool = answer.pool,
     hardware = answer.hardware,
+    lingerRefused = answer.lingerRefused,
     measurement = answer.measurement,
     logSize = answer.logSize,
     logRoot = answer.logRoot,

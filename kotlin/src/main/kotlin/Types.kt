@@ -60,6 +60,8 @@ public data class Verification(
     val pool: String = "",
     /** "sev-snp" or "tdx" if this device verified the report of the machine's chip, and otherwise empty. */
     val hardware: String = "",
+    /** The machine had no room to wait for a sleeping app, so the answer is lost after 8 s without a reader. */
+    val lingerRefused: Boolean = false,
 )
 
 /** A whole answer. */
