@@ -38,6 +38,17 @@ func fill(t *testing.T, table *Table[int], flushes int, linger time.Duration, no
 	return n
 }
 
+// answerEachSecond has n questions answered and read, from the epoch on, each in so many flushes.
+func answerEachSecond(t *testing.T, table *Table[int], n, flushes int) (asked []*question) {
+	for i := range n {
+		at := epoch.Add(time.Duration(i) * time.Second)
+		q, a := start(t, table, at)
+		write(a, flushes, true, at)
+		asked = append(asked, q)
+	}
+	return asked
+}
+
 func resumes(table *Table[int], q *question, offset uint32, now time.Time) bool {
 	_, _, err := table.Obey(q.resume(offset), now)
 	return err == nil
@@ -92,6 +103,55 @@ func TestWhatWasReadGoesFirstAndOnlyWhenItsRoomIsNeeded(t *testing.T) {
 	}
 	if used := table.Expire(late.Add(timing.Retention)); used != 0 || len(table.answers) != 0 {
 		t.Errorf("%d bytes and %d answers outlast their minute", used, len(table.answers))
+	}
+}
+
+func TestMemoryIsBoundedWhenPhonesNeverReturn(t *testing.T) {
+	const limit = 4 << 20
+	table, now := newTable(3, 1), epoch
+	var asked []*question
+	for i := range 5000 {
+		for table.Full(now) {
+			now = now.Add(time.Second)
+		}
+		q, a := start(t, table, now)
+		if a.Append(make([]byte, 4000), i%2 == 0, now); i%2 == 1 {
+			a.Stop(now)
+		}
+		if used := table.Expire(now); used > limit {
+			t.Fatalf("%d bytes after %d questions", used, i)
+		}
+		asked = append(asked, q)
+	}
+	if resumes(table, asked[0], 0, now) || !resumes(table, asked[4998], 0, now) {
+		t.Error("the oldest answer is kept, or the newest is not")
+	}
+	if used := table.Expire(now.Add(timing.Retention)); used != 0 || len(table.answers) != 0 {
+		t.Errorf("%d bytes and %d answers outlast their minute", used, len(table.answers))
+	}
+}
+
+func TestTheAnswerWhosePromiseEndedFirstIsForgottenFirst(t *testing.T) {
+	table := newTable(3, 0)
+	asked := answerEachSecond(t, table, 3, 55)
+	late := epoch.Add(timing.Retention / 2)
+	start(t, table, late)
+	if resumes(table, asked[0], 0, late) || !resumes(table, asked[1], 0, late) || !resumes(table, asked[2], 0, late) {
+		t.Error("another than the oldest made room")
+	}
+}
+
+func TestALongAnswerGivesUpWhatWasReadBeforeShortOnesAreForgotten(t *testing.T) {
+	// It keeps what the extra budget has room for, up to maxKept.
+	for extraMiB, kept := range map[int]uint32{2: 128, 64: 500} {
+		table := newTable(2, extraMiB)
+		short, finished := start(t, table, epoch)
+		finished.Append(nil, true, epoch)
+		long, a := start(t, table, epoch)
+		write(a, 2000, false, epoch)
+		if !resumes(table, short, 0, epoch) || resumes(table, long, 2000-maxKept/flushSize, epoch) || !resumes(table, long, 2000-kept, epoch) {
+			t.Errorf("with %d MiB extra the short answer went, or the long one keeps %d chunks", extraMiB, len(a.chunks))
+		}
 	}
 }
 
@@ -257,13 +317,7 @@ func TestTheBooksBalanceWhateverHappens(t *testing.T) {
 
 func TestAHandOverThatCannotNameEveryAnswerNamesTheOpenOnesFirst(t *testing.T) {
 	table := newTable(4, 0)
-	var finished []*question
-	for i := range 5 {
-		at := epoch.Add(time.Duration(i) * time.Second)
-		q, a := start(t, table, at)
-		a.Append(nil, true, at)
-		finished = append(finished, q)
-	}
+	finished := answerEachSecond(t, table, 5, 1)
 	open, _ := start(t, table, epoch.Add(5*time.Second))
 	if got := table.Handles(epoch, 2); !slices.Equal(got, []envelope.Handle{open.secret.Handle(), finished[4].secret.Handle()}) {
 		t.Errorf("got %x", got)

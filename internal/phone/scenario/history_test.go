@@ -207,6 +207,29 @@ func TestWhateverBefallsAChatTheModelIsAskedTheSameForOneToken(t *testing.T) {
 	}
 }
 
+func TestAChatThatIsEditedOrRestartedAtOnceIsAskedTheSameAndKeptAgain(t *testing.T) {
+	for _, name := range []string{"", "named"} {
+		t.Run(name, func(t *testing.T) {
+			simulateLongChat(t, `{}`, func(t *testing.T, c *longChat, _ *fabrictest.Fabric) {
+				c.name = name
+				c.add(noise(rand.New(rand.NewPCG(1, 0)), 20_000))
+				c.turn("the first turn", 1)
+				for _, text := range []string{"since Monday", "mostly at night"} {
+					c.add(text)
+					c.hit(text, 0)
+				}
+				for _, strike := range []func(){func() { c.messages[1] = says("assistant", "edited") }, c.restart} {
+					strike()
+					c.add("and now?")
+					c.turn("the turn that misses", 1)
+					c.add("and then?")
+					c.hit("the turn after it", 0)
+				}
+			})
+		})
+	}
+}
+
 // refreshBundle has the phone learn its seat's key before it next asks.
 func (c *longChat) refreshBundle() {
 	time.Sleep(time.Minute)
