@@ -39,6 +39,15 @@ Refusing every new history while the table is full was rejected by calculation. 
 
 Refusing every new cancel is worse than evicting, too: 6,600 forged cancels a second would then shut out all true ones, where eviction takes 65,536 within one spend. So a cancel that finds the table full is still kept among the newest, and its phone is told to send it again. Released phones do so.
 
+## What a second tester found
+
+| Fault | Seen | Now |
+|---|---|---|
+| A phone that resumed every 7 s and read nothing held a slot with one token, with no end | Still held after 13 simulated minutes | An answer is stopped after ten minutes of waiting for its readers. Each 16 KiB of output takes a second off, so a link of 130 kbit/s never reaches that. Nothing is banked, or a fast start would buy an hour |
+| Questions whose parts never came closed the seat to photos. The budget for them protected only questions without parts, and nearly every photo's question waits for a moment | With that budget full, real phones' photos failed with `busy` or cost two tokens. About 70 tokens fill a default node's for ten minutes, by calculation | Those that have waited over 30 s give way, so closing it takes those tokens every 30 s |
+
+Refusals after the spend are rare on a full node: 3 of 594 tokens, at 50 questions a second of 250 KB for 30 s.
+
 ## What stays
 
 A flood can put out a part that no question has paid for. The node cannot tell it from a forged one, so the choice is between dropping old parts and refusing new ones.

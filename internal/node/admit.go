@@ -8,18 +8,11 @@ import (
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/nodestate"
-	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
 
-const (
-	// waitingCost is the least that a question is charged for waiting for its parts. It covers its goroutine and its heartbeats.
-	waitingCost = 64 << 10
-	// roomCheck is how often a node whose memory for answers is full looks for room.
-	roomCheck = 100 * time.Millisecond
-)
-
-var errTooManyWaiting = problem.New(problem.Busy, "the node has no room for another question that waits for its parts")
+// roomCheck is how often a node whose memory for answers is full looks for room.
+const roomCheck = 100 * time.Millisecond
 
 // run takes a question from its envelope's end to the engine's.
 func (n *Node) run(ctx context.Context, u *upload, refusedAt nodestate.Load, a *answer) {
@@ -104,11 +97,13 @@ func (n *Node) gather(ctx context.Context, u *upload, a *answer) ([]unpack.Part,
 	if len(keys) == 0 {
 		return own, nil
 	}
-	// A question can wait for minutes and holds no slot, so those that wait may take only half of the memory for questions.
-	if cost := max(u.charged, waitingCost); n.waiting.grow(0, cost) {
-		defer n.waiting.free(cost)
-	} else if !n.parts.allWhole(keys) {
-		return nil, errTooManyWaiting
+	if !n.parts.allWhole(keys) {
+		waiting, leave, err := n.waiters.join(ctx, u.charged)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+		ctx = waiting
 	}
 	defer n.claimParts()
 	sent, err := n.parts.await(ctx, keys, func(overdue bool) {

@@ -216,6 +216,7 @@ func (a *answer) pull() (ok bool) {
 // seal adds a flush to the answer's chunks, and sends it to the reader if there is one.
 func (a *answer) seal(b *link.Batch, content []byte, last bool) {
 	a.sealed = true
+	a.heldBack = max(a.heldBack-time.Duration(len(content))*time.Second/slowestRead, 0)
 	a.chunks.Append(content, last, time.Now())
 	if a.reader != nil {
 		a.reader.pump(b, a.tick)

@@ -20,6 +20,10 @@ const (
 	// gapSpread varies a heartbeat's first gap, which would otherwise show where the node's
 	// clock stands on the grid.
 	gapSpread = 2 * pace.Stride
+	// An answer is stopped once it has waited for its readers for maxHeldBack. Each slowestRead bytes of output take a second
+	// off that count. Without this bound, a phone that resumes and never reads would keep a slot for ever with one token.
+	maxHeldBack = 10 * time.Minute
+	slowestRead = 16 << 10
 )
 
 var (
@@ -41,6 +45,9 @@ type attachment struct {
 	flushAt time.Time // when the next flush of output is due, once there has been one
 	tickAt  time.Time // the instant at which the wheel will call
 	tick    tick
+
+	tickedAt time.Time     // when the wheel last called
+	heldBack time.Duration // how long the answer has waited for its readers, less what its output has taken off
 }
 
 // A tick is zero, except while the wheel makes a chunk that may leave as a datagram.
@@ -53,6 +60,7 @@ type tick struct {
 // begin gives the answer its chunks and its first reader. The caller holds the answer's lock.
 func (a *answer) begin(chunks *held.Answer[*answer], r *reader) {
 	a.chunks, a.counter, a.leftAt, a.grid = chunks, r.counter, time.Now(), r.grid
+	a.tickedAt = a.leftAt
 	if a.linger > timing.ReaderWait && !chunks.Linger(a.linger) {
 		a.linger = 0
 		a.addField(layout.Linger(timing.ReaderWait))
@@ -187,7 +195,12 @@ func (a *answer) Tick(b *link.Batch, at, now time.Time) {
 	if a.awaitsPart {
 		wait = partWait
 	}
-	if a.reader == nil && now.Sub(a.leftAt) >= max(wait, a.linger) {
+	farAhead := a.farAhead()
+	if farAhead {
+		a.heldBack += now.Sub(a.tickedAt)
+	}
+	a.tickedAt = now
+	if a.heldBack > maxHeldBack || a.reader == nil && now.Sub(a.leftAt) >= max(wait, a.linger) {
 		a.stop(b, held.ErrNotHeld)
 		return
 	}
@@ -208,7 +221,7 @@ func (a *answer) Tick(b *link.Batch, at, now time.Time) {
 		a.tick = tick{now, a.tickAt.Sub(now)}
 	}
 	switch {
-	case a.farAhead():
+	case farAhead:
 	case flushing:
 		a.flush(b, nil)
 	case a.reader != nil:

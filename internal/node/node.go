@@ -32,8 +32,8 @@ type Node struct {
 	keyring atomic.Pointer[keyring]
 	slots   slots
 	memory  budget
-	// waiting counts the part of memory that questions hold while they wait for their parts.
-	waiting  budget
+	// waiters may hold half of memory.
+	waiters  waiters
 	arrivals arrivals
 	answers  *held.Table[*answer]
 	parts    parts
@@ -70,7 +70,7 @@ func New(config Config, seat nodeid.Seat, engine Engine) *Node {
 	n.history = newHistories(config)
 	n.gateways.State = n.State
 	n.memory.limit = int64(config.UploadMiB) << 20
-	n.waiting.limit = n.memory.limit / 2
+	n.waiters.memory.limit = n.memory.limit / 2
 	return n
 }
 

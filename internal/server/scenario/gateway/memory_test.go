@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -132,5 +133,96 @@ func TestAnswersThatWereDeliveredLeaveALargeOneResumable(t *testing.T) {
 		if paused.read(c); !paused.whole || len(paused.text) != 2_800_000 {
 			w.t.Errorf("the resume brought %d bytes, and %v", len(paused.text), err)
 		}
+	})
+}
+
+// fetch has a phone on a poor link resume a large answer every 7 s, and take so many chunks each time, until the answer is whole or is refused.
+func (w *bed) fetch(size, chunks int) (p *phone, took time.Duration) {
+	w.engine = func(_ context.Context, _ *node.Question, a node.Answer) error { return a.Finish(make([]byte, size)) }
+	p, began := w.phone("q"), time.Now()
+	for m := p.Ask(false); !p.whole && time.Since(began) < 20*time.Minute; m = p.Resume() {
+		s := w.seal(m.Bytes())
+		c := w.open(s, m)
+		c.slow = true
+		if c.send(s.bytes, true); c.refusal() != nil {
+			break
+		}
+		c.hangUp()
+		c.chunks = c.chunks[:min(chunks, len(c.chunks))]
+		p.read(c)
+		time.Sleep(time.Until(c.sentAt.Add(7 * time.Second)))
+	}
+	return p, time.Since(began)
+}
+
+func TestAPhoneThatResumesAndNeverReadsGivesUpItsSlot(t *testing.T) {
+	simulate(t, "", func(w *bed) {
+		if _, took := w.fetch(5<<20, 0); took < 10*time.Minute || took > 11*time.Minute || w.busySlots() > 0 {
+			w.t.Errorf("after %v, %d slots are taken", took, w.busySlots())
+		}
+	})
+}
+
+func TestAnAnswerThatKeepsCrossingAPoorLinkIsNotStopped(t *testing.T) {
+	const size = 14 << 20
+	simulate(t, "", func(w *bed) {
+		if p, took := w.fetch(size, 8); !p.whole || len(p.text) != size || took < 12*time.Minute {
+			w.t.Errorf("after %v the phone has %d bytes", took, len(p.text))
+		}
+	})
+}
+
+func TestANodeThatOverrunsItsWindowLosesThatStreamAndNoOther(t *testing.T) {
+	simulate(t, "", func(w *bed) {
+		honest := w.phone("q")
+		streaming := honest.ask()
+		for size, wantCut := range map[int]bool{3 * window: false, 6 * window: true} {
+			w.delayNext(1)
+			s := w.seal(w.phone("q").Ask(false).Bytes())
+			c := w.open(s, nil)
+			c.slow = true
+			c.send(s.bytes, true)
+			time.Sleep(firstRefusalTime)
+			w.lastPipe().Reply(make([]byte, size))
+			time.Sleep(time.Second)
+			if c.hangUp(); c.wasCut() != wantCut {
+				w.t.Errorf("of %d bytes, %d came, and the stream was cut: %v", size, len(c.content), c.wasCut())
+			}
+		}
+		honest.finish(streaming, "1")
+	})
+}
+
+func TestQuestionsWhosePartsNeverComeGiveWayToAPhoto(t *testing.T) {
+	simulate(t, `{"upload_mib": 64}`, func(w *bed) {
+		w.engine, w.hasty = echo, true
+		var idle []*phone
+		for _, size := range append(slices.Repeat([]int{200 << 10}, 170), 1, 1, 1, 1) {
+			p := w.phone(strings.Repeat("q", size) + "a photo")
+			p.request.Part = must(seal.NewPart(0, []byte("a photo")))
+			p.pay(world.Mint())
+			p.ask()
+			idle = append(idle, p)
+		}
+		time.Sleep(time.Second)
+		early, _ := w.withPhoto()
+		early.refused(early.ask(), problem.Busy) // Each question that waits has half a minute to itself.
+		for range 2 {
+			time.Sleep(15 * time.Second)
+			for _, p := range idle {
+				p.send(p.Resume())
+			}
+		}
+		late, part := w.withPhoto()
+		c := late.ask()
+		time.Sleep(500 * time.Millisecond)
+		w.post(part, nil)
+		if err := c.refusal(); err != nil {
+			w.t.Errorf("a question that overtook its photo got %v", err)
+		} else {
+			late.expectEcho(c)
+		}
+		idle[5].refused(idle[5].send(idle[5].Resume()), problem.PartMissing) // No more gave way than had to.
+		time.Sleep(time.Minute)
 	})
 }
