@@ -157,11 +157,7 @@ func webPPixels(name string, body []byte) uint64 {
 
 func appendRIFFChunk(dst []byte, name string, body []byte) []byte {
 	dst = binary.LittleEndian.AppendUint32(append(dst, name...), uint32(len(body)))
-	dst = append(dst, body...)
-	if len(body)%2 == 1 {
-		dst = append(dst, 0)
-	}
-	return dst
+	return append(append(dst, body...), make([]byte, len(body)%2)...)
 }
 
 func cleanGIF(data []byte) (Photo, error) {
@@ -207,9 +203,5 @@ func cleanGIF(data []byte) (Photo, error) {
 	return p, errDamaged
 }
 
-func paletteSize(flags byte) int {
-	if flags&0x80 == 0 {
-		return 0
-	}
-	return 3 << (1 + flags&7)
-}
+// paletteSize returns the bytes of a GIF's table of colours, which it has if the top flag is set.
+func paletteSize(flags byte) int { return int(flags>>7) * 3 << (1 + flags&7) }

@@ -136,11 +136,8 @@ func (h *heif) cleanMeta(meta box) {
 			h.inline = b
 			h.keepHeader(b)
 		case "iinf":
-			countSize := uint64(2)
-			if !has(h.from, int(b.body), "\x00") {
-				countSize = 4
-			}
-			for _, item := range h.keepStart(b, 4+countSize) {
+			countSize := idSize(!has(h.from, int(b.body), "\x00")) // by the box's version
+			for _, item := range h.keepStart(b, uint64(4+countSize)) {
 				h.cleanItem(item)
 			}
 		case "iprp":

@@ -169,8 +169,7 @@ func tagSize(data []byte) int {
 }
 
 // firstTag returns where the first mark of a tag stands in a frame, or 0 if none does.
-func firstTag(frame []byte) int {
-	first := 0
+func firstTag(frame []byte) (first int) {
 	for _, mark := range tagMarks {
 		if at := bytes.Index(frame, []byte(mark)); at > 0 && (first == 0 || at < first) {
 			first = at

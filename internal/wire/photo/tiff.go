@@ -51,15 +51,11 @@ var plainCodings = []uint32{1, 2, 3, 4, 5, 8, 32773, 32946, 34925, 50000}
 const codingJPEG = 7
 
 func openTIFF(data []byte) (file tiff, firstDirectory uint32, ok bool) {
-	switch {
-	case len(data) < 8:
+	if len(data) < 8 || !has(data, 0, "II") && !has(data, 0, "MM") {
 		return file, 0, false
-	case has(data, 0, "II"):
-		file = tiff{data, binary.LittleEndian}
-	case has(data, 0, "MM"):
-		file = tiff{data, binary.BigEndian}
-	default:
-		return file, 0, false
+	}
+	if file = (tiff{data, binary.LittleEndian}); has(data, 0, "MM") {
+		file.order = binary.BigEndian
 	}
 	return file, file.order.Uint32(data[4:]), true
 }
