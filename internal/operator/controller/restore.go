@@ -107,12 +107,13 @@ func (r *rebuilder) Visit(index uint64, data []byte) {
 
 // State implements log.Rebuilder.
 func (r *rebuilder) State() ([]byte, error) {
-	if _, err := manifest.Parse(r.last); err != nil {
+	m, err := manifest.Parse(r.last)
+	if err != nil {
 		return nil, fmt.Errorf("the log does not end in a manifest: %w", err)
 	}
 	fleet, _ := r.history.Recover()
 	for i, release := range fleet.Releases {
 		fleet.Releases[i].Name = r.names[release.Measurement]
 	}
-	return json.Marshal(stored{storedVersion, fleet})
+	return json.Marshal(stored{versionFor(m), fleet})
 }

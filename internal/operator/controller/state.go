@@ -27,7 +27,17 @@ type state struct {
 	encoded  struct{ fleet, manifest []byte }
 }
 
-const storedVersion = 1
+// The two versions of the stored state have the same fields. Release 3c689641 refuses to lead on the second.
+const storedVersion, storedWithLives = 1, 2
+
+// versionFor keeps that release from leading while m has a stand-in or a life. It would copy both and heed neither: its next
+// rotation would give the shards no epoch, and would leave a stand-in behind the main key, which no later release can read.
+func versionFor(m *manifest.Manifest) int {
+	if record := lives.In(m); m.StandIn || record.Required || len(record.Lives) > 0 {
+		return storedWithLives
+	}
+	return storedVersion
+}
 
 type stored struct {
 	Version int `json:"version"`
@@ -39,7 +49,7 @@ func parseFleet(data []byte) (*plan.Fleet, error) {
 	if err := json.Unmarshal(data, &s); err != nil {
 		return nil, err
 	}
-	if s.Version != storedVersion {
+	if s.Version != storedVersion && s.Version != storedWithLives {
 		return nil, fmt.Errorf("the controller's state has version %d, which needs a newer release", s.Version)
 	}
 	return s.Fleet, s.Validate()
@@ -109,9 +119,10 @@ func (d *draft) log(entry []byte) uint64 {
 
 // encode brings the manifest in line with the fleet, and encodes both.
 func (d *draft) encode() (err error) {
-	if d.encoded.fleet == nil || d.ordered || !d.fleet.Same(d.base.fleet) {
+	version := versionFor(d.manifest)
+	if d.encoded.fleet == nil || d.ordered || !d.fleet.Same(d.base.fleet) || version != versionFor(d.base.manifest) {
 		d.fleet.Describe(d.manifest)
-		if d.encoded.fleet, err = json.Marshal(stored{storedVersion, d.fleet}); err != nil {
+		if d.encoded.fleet, err = json.Marshal(stored{version, d.fleet}); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,13 @@ func TestOpensStateOfVersion1(t *testing.T) {
 	}
 }
 
+func TestOpensStateOfVersion2(t *testing.T) {
+	fleet, data := openFixture(t, "state-v2.json")
+	if again, _ := json.Marshal(stored{storedWithLives, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
+
 // The version is the same, since the first release's replicas skip the fields that it did not have.
 func TestOpensStateWithTheFieldsOfTheSecondRelease(t *testing.T) {
 	data, err := os.ReadFile("testdata/state-v1-proving.json")
