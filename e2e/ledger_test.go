@@ -60,8 +60,8 @@ func TestAShardThatLosesTwoDisksMendsItself(t *testing.T) {
 		ok(t, os.RemoveAll(f.process(name).DataDir))
 	}
 	f.restart(lost...)
+	phone.askAfterABreak()
 	f.awaitTokenEpoch(2)
-	phone.ask()
 	f.spendAll(f.wire(), 20)
 	f.wantRefused(w, problem.TokenExpired, spent)
 	f.audit()

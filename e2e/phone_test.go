@@ -78,6 +78,14 @@ func (p *phone) ask() report {
 	return r
 }
 
+// askAfterABreak is ask within the 10 s that a break of the ledger may cost.
+func (p *phone) askAfterABreak() report {
+	p.t.Helper()
+	r, err := p.try("--timeout", "10s")
+	ok(p.t, err)
+	return r
+}
+
 func (p *phone) askFile(question []byte) {
 	p.t.Helper()
 	if got := succeed(p.t, p.args("--raw", "--file", writeTemp(p.t, question))...); got != digest(question) {

@@ -143,7 +143,7 @@ func TestAWholeClusterRestartsWithOldDisks(t *testing.T) {
 	w = f.wire()
 	w.awaitLedger(t)
 	f.wantRefused(w, problem.TokenExpired, spent)
-	p.ask()
+	p.askAfterABreak()
 	f.audit(monitor.KindStandIn)
 }
 

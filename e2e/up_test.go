@@ -56,7 +56,7 @@ func TestUpResumesAndLeavesNothingBehind(t *testing.T) {
 			t.Fatalf("after %v: exit %d, %v", signal, code, err)
 		}
 		f.start()
-		if next := phone.ask(); next.Measurement != first.Measurement || next.Checkpoint.Size < first.Checkpoint.Size {
+		if next := phone.askAfterABreak(); next.Measurement != first.Measurement || next.Checkpoint.Size < first.Checkpoint.Size {
 			t.Errorf("after %v: %+v follows %+v", signal, next, first)
 		}
 	}

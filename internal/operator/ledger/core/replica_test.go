@@ -17,6 +17,19 @@ func voter() *Replica {
 	return r
 }
 
+// A spender with the same wrong key would send this shard tokens that another has accepted.
+func TestAReplicaVotesUnderNoOtherDigestKeyThanTheLogs(t *testing.T) {
+	for logged, want := range map[uint64]Verdict{0: Yes, 1: WrongTerms} {
+		r := voter()
+		r.FollowKey(0, logged)
+		var b Ballot
+		if r.Vote([]Spend{{Digest: 1}}, &b); b.Verdicts[0] != want {
+			t.Errorf("if the log has the check value %d, it says %s", logged, b.Verdicts[0])
+		}
+		r.Close()
+	}
+}
+
 func spread(i int) uint64 { return uint64(i) * 0x9e3779b97f4a7c15 }
 
 func TestAStalledDiskStopsNoVoteAndIsWrittenAgain(t *testing.T) {
