@@ -49,6 +49,9 @@ At first that was decided only when a break changed the key. But after a power c
 
 - **The time runs only while the rest could carry the load.** Timing the stop alone was the first plan. After an outage of the whole ledger, the first shard to return would then have had the second mapped away at once, though that was a moment behind.
 - **11 s, and not 10.** Mapping away costs every phone its tokens. A shard that was away for 10 s needs a moment more to vote. With 12 s the last late answer came 18.6 s after a power cut, too near the promised 20.
+- **The time starts again when a quorum is back with seals.** Beside a dead replica, the last voter is asked to seal only after 2 s. So a planned stop of 9.5 s cost a key, though the new life kept every token. A longer wait for all would have broken the 20 s.
+- **A shard that the controller cannot hear counts as stopped once it lacks the epoch in use.** It votes, so gateways never called it stopped, and it refused every token of the new key for as long as it was cut from the log. A fleet with no shard to spare still has that outage, from its next key on.
+- **A key whose epoch `3c689641` has mapped to the stopped shard is skipped.** Otherwise the first stop after an upgrade used two of the hour's three keys.
 - **Gateways report every shard of their config,** and not only those in use. A shard that the controller hears and gateways miss would otherwise be mapped back in with the next key, and two such shards would use up the hour's keys between them.
 - **No token epoch is mapped ahead any more.** A new shard, region or digest key therefore takes effect one key sooner. We tried letting `up` open a region by an ordinary rotation: in a folder of an earlier release the next epoch was mapped already, and the region waited an hour.
 
@@ -56,6 +59,10 @@ At first that was decided only when a break changed the key. But after a power c
 
 Life 1 is ordered once one leader has seen every gateway, issuer, log replica and ledger replica run this release for an hour. The hour is kept in the leader's memory, so a change of leader only lengthens it.
 A server that is silent for under two minutes does not restart it. A server that is gone for good blocks it, and an alert then points to `ledger finish-upgrade`.
+
+**`3c689641` must not lead beside a stand-in or a life.** It copies extensions that it does not know. In a real fleet that went back during a stand-in, it closed the promised key's epoch, so its own phone failed.
+Its next rotation then left the stand-in behind the main key. No program of this release could read that manifest, and the controller never started again. Reading past such a stand-in would not have helped the shards, which get no epoch from that release.
+So the controller's state has version 2 at those times, which that release refuses. It does not resign, so it blocks orders until it is stopped. That is loud, and can be undone.
 
 We did not give `up` folders a `min_key_lifetime` of 10 s, as the design's review proposed. A planned stop leaves seals, and stand-ins cover three crashes in an hour. A development fleet that keeps production's limit also shows what users would meet.
 

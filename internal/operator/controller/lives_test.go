@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -217,6 +219,19 @@ func TestAShardThatStaysStoppedIsLeftOutUntilTheNextEpoch(t *testing.T) {
 	}
 }
 
+// Release 3c689641 leaves the next epoch mapped.
+func TestAShardThatStopsJustAfterAnUpgradeCostsOneKey(t *testing.T) {
+	withShards(t, 2, func(s ledgerStory) {
+		open := homes.Epochs(s.m)
+		ahead, _ := homes.Find(open, manifest.Tokens, 2)
+		ahead.Number++
+		homes.SetEpochs(s.m, append(open, ahead))
+		s.shards[0].down = true
+		s.run(17 * time.Second)
+		s.want(4, 2, 1)
+	})
+}
+
 func TestOneGatewayMapsNoShardAway(t *testing.T) {
 	withShards(t, 2, func(s ledgerStory) {
 		s.l.cfg.Controller.Gateways = make([]serve.Endpoint, 7) // three of which report
@@ -311,6 +326,14 @@ func (u *upgrading) run(t *testing.T, d time.Duration, gateway map[string]bool) 
 	return lives.Of(u.state.Load().manifest, 0)
 }
 
+// wantStored checks the version of the state, which says whether release 3c689641 can lead.
+func (u *upgrading) wantStored(t *testing.T, version int) {
+	t.Helper()
+	if state := u.term.State(); !bytes.HasPrefix(state, fmt.Appendf(nil, `{"version":%d,`, version)) {
+		t.Fatalf("want version %d: %s", version, state)
+	}
+}
+
 func TestLifeOneBeginsAnHourAfterTheLastUpgradeOrOnOrder(t *testing.T) {
 	earlier, upgraded := map[string]bool{"gateway": false}, map[string]bool{"gateway": true}
 	synctest.Test(t, func(t *testing.T) {
@@ -322,9 +345,11 @@ func TestLifeOneBeginsAnHourAfterTheLastUpgradeOrOnOrder(t *testing.T) {
 		if life := u.run(t, 28*time.Minute, upgraded); life.Origin != lives.Trusting {
 			t.Fatalf("within the hour: %+v", life)
 		}
+		u.wantStored(t, storedVersion)
 		if life := u.run(t, 2*time.Minute, upgraded); life.Origin != lives.Sealed || life.Number != 1 || !life.Has(1) {
 			t.Fatalf("after the hour: %+v", life)
 		}
+		u.wantStored(t, storedWithLives)
 	})
 	synctest.Test(t, func(t *testing.T) {
 		u, request := newUpgrading(t), httptest.NewRequestWithContext(t.Context(), "POST", "/", nil)

@@ -93,7 +93,8 @@ func (l *leader) judgeShards(m *manifest.Manifest) (v verdict) {
 			case !canSpare || !slices.Contains(unsound, shard):
 			case !isMapped && !life.TrustsDisks(): // replicas in life 0 may be of a release that sends no reports
 				v.leftOut = append(v.leftOut, shard)
-			case w.saidStopped(p, region, shard, now):
+			case w.shard(shard).Returning(now, life): // founding its next life takes seconds more, and loses no token
+			case w.saidStopped(p, region, shard, now), life.Last < inUse.Number && isMapped: // only a shard that this leader hears gets the epoch
 				since, was := w.stopped[shard]
 				if !was {
 					since = now

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
@@ -16,7 +17,7 @@ func (l *leader) answerBreak(d *draft, s *succession, shards verdict) {
 	promiseOver := !l.witnessed().Before(s.inUse.KeepUntil)
 	successor, skipped, waits := keys.Public{}, 0, ""
 	if shards.needsKey {
-		successor, skipped, waits = l.successor(d, s)
+		successor, skipped, waits = l.successor(d, s, shards.leftOut)
 	}
 	l.shards.keyWaits.Store(&waits)
 	switch {
@@ -42,13 +43,18 @@ func (l *leader) answerBreak(d *draft, s *succession, shards verdict) {
 	}
 }
 
-// successor returns the first coming key that is not lost and how many come before it, or else why none can be used yet.
-func (l *leader) successor(d *draft, s *succession) (_ keys.Public, skipped int, waits string) {
+// successor returns the first coming key that is of use and how many come before it, or else why none can be used yet.
+func (l *leader) successor(d *draft, s *succession, leftOut []uint16) (_ keys.Public, skipped int, waits string) {
 	if from := s.mayChange(d.root); l.witnessed().Before(from) {
 		return keys.Public{}, 0, fmt.Sprintf("phones follow no further change of key before %s", from.UTC().Format(time.RFC3339))
 	}
 	lost := l.keys.lost(s.kind, s.listed())
-	if next := slices.IndexFunc(s.coming, func(name keys.Name) bool { return !lost[name] }); next >= 0 {
+	usable := func(name keys.Name) bool {
+		// Release 3c689641 has mapped one epoch ahead, and a map never changes.
+		ahead, _ := homes.Find(homes.Epochs(d.manifest), manifest.Tokens, name.Epoch)
+		return !lost[name] && !slices.ContainsFunc(leftOut, func(shard uint16) bool { return ahead.Homes.With(shard) != nil })
+	}
+	if next := slices.IndexFunc(s.coming, usable); next >= 0 {
 		if key := l.keys.supplies[s.kind].Census(s.coming[next]).Public; key.Key != nil {
 			return key, next, ""
 		}

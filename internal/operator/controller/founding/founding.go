@@ -101,6 +101,19 @@ func (s *Shard) Votes(now time.Time, life lives.Life) bool {
 	return s.census(now, life).voters.size() >= s.quorum()
 }
 
+// Returning reports whether a shard lacks a quorum of voters, and has one with the replicas that are back with seals. Its next life may then keep its epochs.
+func (s *Shard) Returning(now time.Time, life lives.Life) bool {
+	c := s.census(now, life)
+	back := c.voters
+	if life.Origin == lives.Sealed {
+		back |= c.founders
+	}
+	for place := range s.places {
+		back |= s.agreeing(c.applicants&(1<<place), life.Number)
+	}
+	return c.voters.size() < s.quorum() && back.size() >= s.quorum()
+}
+
 // VotedSince is Votes by the reports that have come after a time.
 func (s *Shard) VotedSince(since, now time.Time, life lives.Life) bool {
 	voters, n := s.census(now, life).voters, 0

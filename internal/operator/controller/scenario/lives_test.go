@@ -24,24 +24,32 @@ type crowd struct {
 	mu sync.Mutex
 	// late has when each answer came that took over a second.
 	late []time.Time
-	stop func()
+	// waiting has when each phone asked that has no answer yet.
+	waiting map[*fleet.Phone]time.Time
+	stop    func()
 }
 
-func newCrowd(f *fleet.Fleet) *crowd {
+func newCrowd(f *fleet.Fleet) *crowd { return newCrowdOf(f, "") }
+
+func newCrowdOf(f *fleet.Fleet, model string) *crowd {
 	ctx, cancel := context.WithCancel(context.Background())
 	var asking sync.WaitGroup
-	c := &crowd{f: f, stop: func() { cancel(); asking.Wait() }}
+	c := &crowd{f: f, waiting: map[*fleet.Phone]time.Time{}, stop: func() { cancel(); asking.Wait() }}
 	for range 6 {
 		phone := f.NewPhone(fleet.PhoneOptions{})
-		phone.MustAsk()
+		_, err := phone.AskNew(model)
+		f.Must(err)
 		asking.Go(func() {
 			for sleep.For(ctx, 2*time.Second) == nil {
 				began := time.Now()
-				if _, err := phone.AskNew(""); err != nil {
+				c.mu.Lock()
+				c.waiting[phone] = began
+				c.mu.Unlock()
+				if _, err := phone.AskNew(model); err != nil {
 					f.T.Errorf("%s, from %s for %v: %v", phone.Name, began.Format(time.TimeOnly), time.Since(began), err)
 				}
 				c.mu.Lock()
-				if time.Since(began) > time.Second {
+				if delete(c.waiting, phone); time.Since(began) > time.Second {
 					c.late = append(c.late, time.Now())
 				}
 				c.mu.Unlock()
@@ -58,6 +66,11 @@ func (c *crowd) wantWellWithin(limit time.Duration) {
 	time.Sleep(limit + 15*time.Second)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for phone, since := range c.waiting {
+		if time.Since(since) > time.Second {
+			c.f.T.Errorf("%s has waited for %v, and still does", phone.Name, time.Since(since))
+		}
+	}
 	took := slices.MaxFunc(append(c.late, began), time.Time.Compare).Sub(began)
 	if c.f.T.Logf("the last late answer came after %v", took); took > limit {
 		c.f.T.Errorf("the limit is %v", limit)
