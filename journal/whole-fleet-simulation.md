@@ -59,7 +59,7 @@ Three of the simulation's own rules were wrong:
 
 - An answer that began late, after an outage of the issuers, ran into the user's deadline and counted as broken. The user now waits apart for the start and for the end.
 - A rollout that is done may leave seats behind. The run now waits until none serves another release, which is stricter.
-- After all issuers lose their disks, the fleet may wait an hour for a key's promise. Such a run now plays that hour.
+- After all issuers lose their disks, the fleet may wait an hour for a key's promise. Such a run now plays that hour. So does one whose token key has changed three times. Allowing it after any four faults of the ledger or rotations gave the hour to 11% of seeds.
 
 ## What has been played
 

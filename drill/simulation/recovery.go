@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 // Once the last fault has ended, the fleet has recoveryTime to finish its rollouts and be healthy.
@@ -20,11 +21,11 @@ const recoveryTime, returnTime = 10 * time.Minute, 2 * time.Minute
 // keyPromise is the longest that phones hold the operator to a key.
 const keyPromise = 72 * time.Minute
 
-// recoveryLimit adds keyPromise where docs/operations/keys.md says that the fleet may have to wait for it: after most of a role's
-// machines have lost their keys, and after a fourth change of the token key, which any fault of the ledger may cause.
-func (r *run) recoveryLimit() time.Duration {
+// mayAwaitAPromise reports whether docs/operations/keys.md lets the fleet wait for a key's promise: after most of a role's
+// machines have lost their keys, and after a fourth cause to change the token key, if that has changed three times.
+func (o *operator) mayAwaitAPromise() bool {
 	var issuers, gateways, changes int
-	for _, s := range r.played() {
+	for _, s := range o.played() {
 		if faults[s.Do].losesDisk || s.Do == replace {
 			issuers, gateways = issuers+s.count(mtls.Issuer), gateways+s.count(mtls.Gateway)
 		}
@@ -32,15 +33,12 @@ func (r *run) recoveryLimit() time.Duration {
 			changes++
 		}
 	}
-	if issuers > 1 || gateways > 1 || changes > 3 {
-		return recoveryTime + keyPromise
-	}
-	return recoveryTime
+	return issuers > 1 || gateways > 1 || changes > manifest.KeysAhead && o.Status().TokenEpoch > manifest.KeysAhead
 }
 
 // awaitRecovery ends the run unless the fleet comes to rest by itself, with every order in force that it acknowledged.
 func (o *operator) awaitRecovery() {
-	o.Must(fleet.Await(o.recoveryLimit(), func() error {
+	atRest := func() error {
 		status, err := o.Operator.Status(o.Desk(fleet.OrderLimit))
 		if err == nil {
 			err = o.obeyed(status)
@@ -50,7 +48,12 @@ func (o *operator) awaitRecovery() {
 			return err
 		}
 		return o.Healthy()
-	}))
+	}
+	err := fleet.Await(recoveryTime, atRest)
+	if err != nil && o.mayAwaitAPromise() {
+		err = fleet.Await(keyPromise, atRest)
+	}
+	o.Must(err)
 	o.Note("the fleet has recovered")
 }
 
