@@ -80,6 +80,9 @@ One run each, of real processes on four busy cores. The figures for `3c689641` a
 
 In the simulated fleet of `controller/scenario`, the last late answer came 1.7 to 5.4 s after a broken shard's return, over six breaks in a key's first hour, and 16 to 18 s after a shard of two lost power for good.
 
+A phone with no reserve also pauses for up to 4 s at its first question under the new key, however late it asks. In a fleet of two regions that put a late answer 20.8 s after the power cut.
+We first blamed the phone's back-off, and shortened it. Traces showed questions that were asked after the key had changed, so we took that back. By calculation a question that waits for the key can take 20.2 s, and none was seen to.
+
 An earlier run had an answer 24.5 s late, and the ledger was not the cause. Traces of 20 phones showed two faults of the phone:
 
 - A second stand-in ends the first, so issuers refused the key of a view that was seconds old. The phone did not fetch another.
@@ -101,3 +104,9 @@ An earlier run had an answer 24.5 s late, and the ledger was not the cause. Trac
 | Four tests of the controller, and the e2e test of a shard of five, looked at the next token epoch | They look at the one in use | None is mapped ahead |
 
 `e2e.TestEveryReleasesFoldersOpenWhole` now waits for life 1 before it spends, so stored spends must also survive that founding.
+
+A second reader of these changes restored three things:
+
+- The e2e tests of a break had no time limit. They now ask within 10 s, and `scenario.TestALedgerAndItsSpendersOnOldDisks…` counts from the replicas' return.
+- With `sim.TestSchedulesOfTwoShardsWithDifferentKeys` went the only test that a replica holds to the log's digest key. `core.TestAReplicaVotesUnderNoOtherDigestKeyThanTheLogs` is that now.
+- `ledger.TestABadDiskForgetsNothing` restarts all three replicas again. The seals of the two sound disks keep every token.

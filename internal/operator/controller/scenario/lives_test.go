@@ -22,19 +22,20 @@ func TestMain(m *testing.M) { world.Main(m) }
 type crowd struct {
 	f  *fleet.Fleet
 	mu sync.Mutex
-	// late has when each answer came that took over a second.
+	// late has when each answer came that took over slow.
 	late []time.Time
+	slow time.Duration
 	// waiting has when each phone asked that has no answer yet.
 	waiting map[*fleet.Phone]time.Time
 	stop    func()
 }
 
-func newCrowd(f *fleet.Fleet) *crowd { return newCrowdOf(f, "") }
+func newCrowd(f *fleet.Fleet) *crowd { return newCrowdOf(f, "", time.Second) }
 
-func newCrowdOf(f *fleet.Fleet, model string) *crowd {
+func newCrowdOf(f *fleet.Fleet, model string, slow time.Duration) *crowd {
 	ctx, cancel := context.WithCancel(context.Background())
 	var asking sync.WaitGroup
-	c := &crowd{f: f, waiting: map[*fleet.Phone]time.Time{}, stop: func() { cancel(); asking.Wait() }}
+	c := &crowd{f: f, slow: slow, waiting: map[*fleet.Phone]time.Time{}, stop: func() { cancel(); asking.Wait() }}
 	for range 6 {
 		phone := f.NewPhone(fleet.PhoneOptions{})
 		_, err := phone.AskNew(model)
@@ -49,7 +50,7 @@ func newCrowdOf(f *fleet.Fleet, model string) *crowd {
 					f.T.Errorf("%s, from %s for %v: %v", phone.Name, began.Format(time.TimeOnly), time.Since(began), err)
 				}
 				c.mu.Lock()
-				if delete(c.waiting, phone); time.Since(began) > time.Second {
+				if delete(c.waiting, phone); time.Since(began) > slow {
 					c.late = append(c.late, time.Now())
 				}
 				c.mu.Unlock()
@@ -67,7 +68,7 @@ func (c *crowd) wantWellWithin(limit time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for phone, since := range c.waiting {
-		if time.Since(since) > time.Second {
+		if time.Since(since) > c.slow {
 			c.f.T.Errorf("%s has waited for %v, and still does", phone.Name, time.Since(since))
 		}
 	}

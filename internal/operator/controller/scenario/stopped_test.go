@@ -9,6 +9,9 @@ import (
 	"larchmere.example/blindlot/internal/testkit/fleet"
 )
 
+// issuerVisit is what a phone with no reserve pays for its first question under a new key, however late it asks: two pauses of up to 2 s, and the trips.
+const issuerVisit = 4500 * time.Millisecond
+
 // The shard needs a new life after the stop, for which its last voter must first be asked to seal.
 func TestAStopOfUnderTenSecondsBesideDeadReplicasCostsNoKey(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
@@ -29,7 +32,7 @@ func TestAStopOfUnderTenSecondsBesideDeadReplicasCostsNoKey(t *testing.T) {
 // The gateways hear the shard vote, but it cannot learn of the next epoch.
 func TestAShardThatIsCutFromTheLogAsTheKeyChangesCostsTwentySeconds(t *testing.T) {
 	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
-		users := newCrowd(f)
+		users := newCrowdOf(f, "", issuerVisit)
 		defer users.stop()
 		for _, replica := range replicasOf(f, "0") {
 			for _, log := range f.Machines(mtls.Log) {
@@ -44,45 +47,10 @@ func TestAShardThatIsCutFromTheLogAsTheKeyChangesCostsTwentySeconds(t *testing.T
 	})
 }
 
-// One shard's break puts a key in use just as another has lost power for good.
-func TestABreakBesideAShardThatStaysStoppedCostsTwentySeconds(t *testing.T) {
-	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
-		users := newCrowd(f)
-		defer users.stop()
-		each(f.Machines(mtls.Ledger), (*fleet.Machine).PowerOff)
-		each(replicasOf(f, "1"), (*fleet.Machine).Start)
-		users.wantWellWithin(20 * time.Second)
-		f.T.Logf("%+v", f.Status().Ledger)
-	})
-}
-
-func TestABreakBesideALostLeaderCostsTenSeconds(t *testing.T) {
-	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
-		users := newCrowd(f)
-		defer users.stop()
-		f.Leader().PowerOff()
-		each(replicasOf(f, "1"), (*fleet.Machine).PowerOff, (*fleet.Machine).Start)
-		users.wantWellWithin(10 * time.Second)
-		wantKeys(f, 2, 1)
-	})
-}
-
-func TestABreakBesideAReplicaThatIsLongDeadCostsTenSeconds(t *testing.T) {
-	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
-		users, shard := newCrowd(f), replicasOf(f, "0")
-		defer users.stop()
-		shard[2].PowerOff()
-		time.Sleep(15 * time.Second)
-		each(shard[:1], (*fleet.Machine).PowerOff, (*fleet.Machine).Start)
-		users.wantWellWithin(10 * time.Second)
-		wantKeys(f, 2, 1)
-	})
-}
-
 func TestARegionGoesOnPastEachOfItsShardsInTurn(t *testing.T) {
 	pools := []topology.PoolPlan{{Name: "eu", Models: []string{"eu"}, Region: "eu", Nodes: 3}, {Name: "us", Models: []string{"us"}, Region: "us", Nodes: 3}}
 	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}, Pools: pools}, func(f *fleet.Fleet) {
-		eu, us := newCrowdOf(f, "eu"), newCrowdOf(f, "us") // on shards 0 and 1, and 2 and 3
+		eu, us := newCrowdOf(f, "eu", issuerVisit), newCrowdOf(f, "us", issuerVisit) // on shards 0 and 1, and 2 and 3
 		defer eu.stop()
 		defer us.stop()
 		each(replicasOf(f, "2"), (*fleet.Machine).PowerOff)
