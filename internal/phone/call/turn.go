@@ -20,7 +20,7 @@ import (
 //
 // A stranger may still guess a whole chat, and would see the cache confirm it. So a secret passes only between requests of one caller.
 // Among users whom nothing tells apart, only the owner has seen a long answer that the model chose by chance. Until a request has repeated
-// one, each request that gets no secret counts as a wrong guess, and no other like it gets the chat's (journal/who-gets-the-secret.md).
+// one, each request that could have been a guess at the chat counts as a wrong one, and no other like it gets the chat's (journal/who-gets-the-secret.md).
 
 const (
 	// unguessableAnswer is the number of letters from which a sampled answer counts as known to its reader alone.
@@ -38,6 +38,8 @@ type Claim struct {
 	// Answers counts the assistant's messages, and LastAnswer is what it said to the last turn that it has answered.
 	Answers    int
 	LastAnswer string
+	// Messages counts all messages, and BeforeAnswer those before the assistant's last.
+	Messages, BeforeAnswer int
 	// Sampled says that the answer to come is left to chance.
 	Sampled bool
 }
@@ -61,8 +63,8 @@ type turn struct {
 	history history
 	at      time.Time
 
-	answers int    // as in its Claim
-	answer  digest // of what the app has had of its answer, or zero
+	answers, messages int    // as in its Claim
+	answer            digest // of what the app has had of its answer, or zero
 	// unguessable says that nobody else can know that answer, and private that the prompt holds such a one.
 	unguessable, private bool
 	// guessedNext says that a wrong guess has since had one more answer than the prompt, and guessedOther that one has had any other number.
@@ -120,7 +122,7 @@ func (c *Call) continueChat(s *question.Seating, then step) {
 		c.enqueue(then)
 		return
 	}
-	turns, next := &c.device.kept.turns, &turn{caller: q.Caller, tie: seating.Tie, seat: seating.Seat, answers: q.Answers}
+	turns, next := &c.device.kept.turns, &turn{caller: q.Caller, tie: seating.Tie, seat: seating.Seat, answers: q.Answers, messages: q.Messages}
 	candidates := turns.at(q.Caller, seating)
 	var last *turn
 	c.enqueue(Compute(func() { last, next.prompt = bestOf(candidates, q) }), step(func(now Time) {
@@ -132,8 +134,10 @@ func (c *Call) continueChat(s *question.Seating, then step) {
 		if continues {
 			next.secret, next.history = last.secret, last.history.alive(now)
 			turns.forget(last)
-		} else {
-			turns.noteGuess(q.Claim)
+		}
+		// A stranger's wrong guess can go on from a shorter chat of the stranger's own, and so get that one's secret.
+		if !continues || !last.private && next.prompt != last.prompt {
+			turns.noteGuess(q.Claim, continues && q.BeforeAnswer == last.messages)
 		}
 		turns.add(now, next, seating.Daily)
 		c.seat.turn, q.Request.Chat = next, next.secret

@@ -49,10 +49,11 @@ func (ts *turns) forget(t *turn) {
 	}
 }
 
-// noteGuess follows a request that has got no chat's secret. It may have been a guess at any of its caller's.
-func (ts *turns) noteGuess(c Claim) {
+// noteGuess follows a request that may have been a guess at any of its caller's chats. If it is the next turn
+// of one, with its only new answer first, then it can have matched only chats that hold as many answers as it does.
+func (ts *turns) noteGuess(c Claim, isNextTurn bool) {
 	for _, t := range ts.byCaller[c.Caller] {
-		*t.guessedLike(c) = true
+		*t.guessedLike(c) = *t.guessedLike(c) || !isNextTurn || t.answers == c.Answers
 	}
 }
 

@@ -135,21 +135,18 @@ func (q Question) clean() (call.Question, error) {
 // describeChat fills in what the draw and the chat's secret go by.
 func describeChat(request *chat.Request, c *call.Question) {
 	var users [][]byte
-	turns := request.Turns()
-	for _, turn := range turns {
-		if !turn.Unprompted || len(turns) == 1 {
-			users = append(users, turn.User)
-		}
+	for _, turn := range request.Turns() {
+		users = append(users, turn.User)
 		if c.Said = turn.Answer; turn.Followed {
 			c.LastAnswer = turn.Answer
 		}
 	}
-	for _, m := range request.Messages {
-		if m.Role == chat.Assistant {
-			c.Answers++
+	for i, m := range request.Messages {
+		if c.Messages++; m.Role == chat.Assistant {
+			c.Answers, c.BeforeAnswer = c.Answers+1, i
 		}
 	}
-	c.Chat, c.Content, c.Sampled = true, draw.Chat(users, request.Setting()), request.Sampled()
+	c.Chat, c.Content, c.Sampled = true, draw.Chat(users[1:], request.Setting()), request.Sampled()
 }
 
 // An asking is a run for an answer, from the app's call until its end is recorded.

@@ -273,3 +273,36 @@ func TestADraftThatGuessesAnothersChatIsPreparedLikeAnyOther(t *testing.T) {
 		})
 	}
 }
+
+// A wrong guess that goes on from a chat of the stranger's own gets that chat's secret. It is a wrong guess all the same.
+func TestAStrangerCannotHideWrongGuessesBehindChatsOfTheirOwn(t *testing.T) {
+	for name, tc := range map[string]struct {
+		own, after []string
+		early      bool // the stranger opens those chats before the owner's second turn
+	}{
+		"a turn is skipped":           {own: []string{"Hi"}, after: []string{shortAnswer, "and?"}},
+		"the answer was a prefill":    {own: []string{"Hi", shortAnswer}, after: []string{shortAnswer, "and?"}},
+		"the chats were opened early": {own: []string{"Hi"}, early: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateGuesses(t, shortAnswer, func(t *testing.T, p *guessedProxy) {
+				guesses := []string{"mumps", "flu", "gout", "measles"}
+				for range guesses {
+					if tc.early {
+						p.secretOf(sender{}, tc.own...)
+					}
+				}
+				p.secretOf(sender{}, "Hi")
+				owners := p.secretOf(sender{}, "Hi", shortAnswer, "I have measles")
+				for n, illness := range guesses {
+					if !tc.early {
+						p.secretOf(sender{}, tc.own...)
+					}
+					if p.secretOf(sender{}, append([]string{"Hi", shortAnswer, "I have " + illness}, tc.after...)...) == owners {
+						t.Errorf("guess %d got the secret", n+1)
+					}
+				}
+			})
+		})
+	}
+}

@@ -165,7 +165,7 @@ func TestTurns(t *testing.T) {
 		{"role":"assistant","content":"a","tool_calls":[{"function":{"name":"f"}}]},{"role":"tool","content":"t"},
 		{"role":"assistant","content":[{"type":"text","text":"b"}]},{"role":"user","content":"two"},
 		{"role":"user","content":[{"type":"text","text":"th"},{"type":"text","text":"ree"}]}]}`))
-	want := []Turn{{[]byte("one"), "ab", true, false}, {[]byte("two"), "", true, false}, {[]byte("three"), "", false, false}}
+	want := []Turn{{nil, "", true}, {[]byte("one"), "ab", true}, {[]byte("two"), "", true}, {[]byte("three"), "", false}}
 	if err != nil || !reflect.DeepEqual(r.Turns(), want) {
 		t.Errorf("got %+v, %v", r.Turns(), err)
 	}

@@ -13,18 +13,11 @@ type Turn struct {
 	Answer string
 	// Followed says that somebody has spoken since, as when the app returns a tool's result. A system message or a blank answer is no speech.
 	Followed bool
-	// Unprompted says that User holds the system messages, since no user has spoken yet.
-	Unprompted bool
 }
 
-// Turns returns the chat's turns, oldest first. If the assistant speaks before any user does, or is asked to,
-// the system messages stand in for the user in a first turn.
+// Turns returns the chat's turns, oldest first. The first has no User, and holds what the assistant said before any user spoke.
 func (r *Request) Turns() []Turn {
-	var turns []Turn
-	if rest := r.Messages[r.firstSpoken():]; len(rest) == 0 || rest[0].Role == Assistant {
-		system := append([]byte("\x00system\x00"), r.system()...)
-		turns = append(turns, Turn{User: system, Answer: answerIn(rest), Followed: slices.ContainsFunc(rest, speaks), Unprompted: true})
-	}
+	turns := []Turn{{Answer: answerIn(r.Messages), Followed: slices.ContainsFunc(r.Messages, speaks)}}
 	for i, m := range r.Messages {
 		if m.Role == User {
 			rest := r.Messages[i+1:]
@@ -37,23 +30,6 @@ func (r *Request) Turns() []Turn {
 func speaks(m Message) bool {
 	blank := m.Role == Assistant && len(m.ToolCalls) == 0 && len(bytes.TrimSpace(m.Content.Append(nil))) == 0
 	return !blank && m.Role != System && m.Role != Developer
-}
-
-// system returns the content of the messages that come before any of the user's or the assistant's.
-func (r *Request) system() []byte {
-	var system []byte
-	for _, m := range r.Messages[:r.firstSpoken()] {
-		system = m.Content.Append(system)
-	}
-	return system
-}
-
-func (r *Request) firstSpoken() int {
-	i := slices.IndexFunc(r.Messages, func(m Message) bool { return m.Role == User || m.Role == Assistant })
-	if i < 0 {
-		return len(r.Messages)
-	}
-	return i
 }
 
 // answerIn returns the text of the assistant's messages before the first of a user.
