@@ -60,8 +60,41 @@ So the three worst pairs were played once more, with twelve devices each, the sa
 - A shift that changes needs no rule for growing and another for shrinking. The tie draws from the new shift, and takes that seat if its own has left or the drawn one is new. Every seat then has the same chance, also where a shift does both.
 - A request that is still in flight when its day ends may not bring its tie back. If it must move, it makes the next day's draw.
 - The debt of a pool's other chats was counted only once a second pool was in use. With senders as that pool, it would have given named chats four redraws more. It is now always counted.
-- **Left as it is:** all senders of a shared client have one budget. If a seat is lost for good under more than eight of them, the rest wait for their day's end, where a new chat once worked at once.
-  A budget for each of the 4,096 slots would end that. But an app that changes its `user` with each chat would then give servers three draws for each of its first 16,000 chats. It was not built.
 - The canary's chats had no names, so a day's probes would all have gone to one seat. No test noticed. It now names each.
-- The retry of a dropped answer is ended for unnamed chats, and not for `Ask` or embeddings. Keeping an answered question's seat for ten minutes would end it, and would send a batch of equal questions to one seat. It was not built.
 - Deleting the matching freed 390 of the phone's lines, and not 1,000. The [shelf](shelf.md), the [queue](senders-queue.md) and the shifts took the rest.
+
+## What a second reader found
+
+Each has a test on the real client, which failed first.
+
+- **Servers could veto a prepared draw as a tie ended.** Only a view ends a tie. So servers kept an old one, saw the prepared seat, and showed a new view only if they liked it. Otherwise the request counted as a later one, and dropped the draw.
+  That gave two chances for a day that began within ten minutes of the last one's end. `3c689641` has the same fault at a named chat's idle hour. The draw is now pinned.
+- **A seat of the night was kept all day.** The tie noted the phone's time as that of its shift. If it was drawn from the shift before, under an old view or while the new seats were held out, it never followed: 20 senders of 20 stayed on a fifth of the seats. A draw now carries its own shift's time.
+- **A stranger's wrong guesses could go uncounted,** by going on from a shorter chat of the stranger's own. One form works in `3c689641`. With 256 prompts for a caller, a stranger could also open that many chats ahead.
+  Such a request now counts. The price is that a regenerated turn can miss the cache while the same caller has other unnamed chats with short answers.
+
+## A zone is lost under a shared client
+
+240 senders of one client each open a chat, on 12 seats. Then seats are taken out for good, and each opens another, three times. The figures are the requests that failed, in one run of the real client on a simulated clock.
+
+| Lost | `3c689641` | After a minute | After a further 15 | After 6 hours | The next day |
+|---|---|---|---|---|---|
+| One seat | 0 | 10 | 6 | 6 | 0 |
+| A zone of four | 0 | 77 | 73 | 73 | 0 |
+
+Each failure took its whole 30 s and said to ask again in a moment, and 21 said `steering-suspected`. Now a sender that not even an overdraft could move waits 15 s once. After that it is told at once that it may fail for a day, and to name its chats.
+
+No cure keeps the shares. The phone cannot tell 240 users whose zone has died from one user whose app changes its `user` with each chat, and whose seats the operator takes out after seeing them drawn.
+A rule that moves the stranded third of those users gives that app a third more draws, each after an honest seat, and that is 1.33 shares before any other attack. These were argued, and none was built:
+
+| Option | Why not |
+|---|---|
+| A budget for each slot | Three draws for each of that app's first 16,000 chats |
+| Take tomorrow's draw early | A lasting sender gains nothing. That app has no tomorrow, and gets two draws for each chat |
+| Let the senders' earnings pile up beyond 4 redraws | It keeps the sum's bound, and needs eleven days of savings for a zone. Servers could spend them all on one sender, at three seats a day |
+
+## The retry of a dropped answer
+
+That is ended for unnamed chats, and not for `Ask` or embeddings. If an answered request kept its seat for ten minutes, the proxy's watch for resets could go. It was not built, for two reasons that were argued and not measured.
+The state would hold a digest of every *answered* question until the app is next used, so whoever copied it could confirm a guess at the last one. And a sender's embeddings would fill its half of the shelf, and be refused, at about 600 a second.
+Keeping those digests in memory alone would avoid both. It needs one more bounded table, and would send a batch of equal questions to one seat.

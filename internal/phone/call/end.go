@@ -1,6 +1,7 @@
 package call
 
 import (
+	"errors"
 	"net/http"
 	"time"
 
@@ -112,7 +113,7 @@ func (e Ending) Err(alarm draw.Alarm) error {
 	switch failure := e.Failure; {
 	case failure == nil:
 		return nil
-	case e.NoSignIn:
+	case e.NoSignIn || errors.Is(failure, errStranded):
 		return failure
 	case alarm.Raised() && (failure.Code == Unavailable || failure.Code == Busy):
 		// A claim of overload cannot be told from a lie, so it must not choose the code.

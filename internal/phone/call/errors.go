@@ -84,6 +84,9 @@ var advice = map[Code]string{
 // Advice returns what a patient can do about c, in English. An app translates it by the code.
 func (c Code) Advice() string { return advice[c] }
 
+var errStranded = errors.New("the node of this sender's unnamed chats is out of service, and no redraw is left for them. " +
+	"They may fail for up to a day, unless it returns. A chat that is named with the header Blindlot-Chat, or WithChat, gets another node")
+
 // An Error is what every failed call returns. Its text holds no part of a question,
 // and no words of any server but a node that sealed them.
 type Error struct {
@@ -94,7 +97,7 @@ type Error struct {
 func (e *Error) Error() string {
 	text := fmt.Sprintf("%s: %v", e.Code, e.Err)
 	// The cause of these tells a programmer what to correct, and a patient's advice would only blur that.
-	correctable := e.Code == InvalidConfig || e.Code == Rejected || e.Code == UnknownModel
+	correctable := e.Code == InvalidConfig || e.Code == Rejected || e.Code == UnknownModel || errors.Is(e.Err, errStranded)
 	if a := e.Code.Advice(); a != "" && !correctable {
 		text += ". " + a
 	}

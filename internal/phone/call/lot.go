@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"crypto/rand"
 	"math/big"
 	"slices"
@@ -111,7 +112,8 @@ func (l lot) Pick() draw.Pick {
 	n, _ := rand.Int(rand.Reader, big.NewInt(int64(l.Live()))) // The system's generator never fails.
 	seat := l.from.LiveSeat(int(n.Int64()))
 	_, release := l.from.Seat(seat)
-	return draw.Pick{Seat: uint32(seat), Live: uint32(l.Live()), Release: release, Pool: l.Pool()}
+	rostered := cmp.Or(l.from.Pool().Rostered, l.from.Time()) // A pool with no shifts may be given some later.
+	return draw.Pick{Seat: uint32(seat), Live: uint32(l.Live()), Release: release, Pool: l.Pool(), Rostered: rostered}
 }
 
 // Follow also bars a seat whose pool does not serve the model, as after the app team has moved either.

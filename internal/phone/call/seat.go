@@ -221,9 +221,9 @@ func (c *Call) drawForLater() {
 // move pays for another seat, if the budget allows. leaves is as in the View by which that was decided.
 func (c *Call) move(reserve int, leaves bool) {
 	var (
-		to              = c.seat.seating
-		l               lot
-		may, wait, paid bool
+		to                        = c.seat.seating
+		l                         lot
+		may, wait, paid, stranded bool
 	)
 	c.updateDraws(func(now Time, draws *draw.State, stored *Snapshot) {
 		// A probe or another call may have changed the pool since the Machine looked, and then it must look again.
@@ -235,6 +235,7 @@ func (c *Call) move(reserve int, leaves bool) {
 		}
 		if may {
 			to, paid = draws.Move(c.seat.seating, l, reserve, now.Wall)
+			stranded = draws.Stranded(to, now.Wall)
 		}
 	}, func(now Time) {
 		switch {
@@ -247,6 +248,8 @@ func (c *Call) move(reserve int, leaves bool) {
 			c.hold(to, Paid)
 		case to.Seat != c.seat.seating.Seat:
 			c.hold(to, Remembered)
+		case stranded:
+			c.fail(now, 0, Final(Wrap(Unavailable, errStranded)))
 		default:
 			c.machine.Stuck(now.Steady, c.facts(now))
 		}

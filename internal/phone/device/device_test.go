@@ -129,8 +129,9 @@ func sampleOfVersion8() *State {
 	s := sampleOfVersion7()
 	s.Lost = []Loss{{"eu", at}}
 	s.Draws.Shelved, s.Draws.Ties[1].Shelved, s.Draws.Ties[1].Owed, s.Draws.Ties[1].Sender = true, true, true, draw.Mark{33}
-	daily := draw.Pick{Seat: 34, Live: 35, Daily: true}
-	s.Draws.Ties = append(s.Draws.Ties, &draw.Tie{ID: 36, Of: draw.OfSender, Key: draw.Digest{37}, Pick: daily, Drawn: at, Used: at, Rostered: at.Add(time.Hour)})
+	daily := draw.Pick{Seat: 34, Live: 35, Daily: true, Rostered: at.Add(time.Hour)}
+	s.Draws.Ties = append(s.Draws.Ties, &draw.Tie{ID: 36, Of: draw.OfSender, Key: draw.Digest{37}, Pick: daily, Drawn: at, Used: at})
+	s.Draws.Held.Rostered = at.Add(time.Minute)
 	*s.Draws.In(daily.Account()) = draw.PoolState{Excess: draw.Excess{Sum: 38}, Debt: 39}
 	return s
 }

@@ -118,7 +118,9 @@ func addDraws(b *cryptobyte.Builder, d *draw.State) {
 		addHeld(b, p.Held)
 		addExcess(b, p)
 		addAlarm(b, p.Alarm)
-		b.AddUint16(p.Debt)
+		if b.AddUint16(p.Debt); p.Held != nil {
+			addTime(b, p.Held.Rostered)
+		}
 	})
 }
 
@@ -142,7 +144,7 @@ func readDraws(in *cryptobyte.String, d *draw.State) bool {
 	return readBudget(in, d) && in.ReadUint64((*uint64)(&d.LastTie)) && readFlags(in, &d.Shelved) &&
 		readList(in, &d.Ties, readTie) && readList(in, &d.Waits, readTime) &&
 		readList(in, &pools, func(in *cryptobyte.String, id *draw.PoolID) bool {
-			return readPool(in, d, id) && in.ReadUint16(&d.In(*id).Debt)
+			return readPool(in, d, id) && in.ReadUint16(&d.In(*id).Debt) && (d.In(*id).Held == nil || readTime(in, &d.In(*id).Held.Rostered))
 		}) && slices.Equal(pools, usedPools(d))
 }
 

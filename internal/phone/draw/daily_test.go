@@ -197,7 +197,7 @@ func (h *hourly) Differs(a, b time.Time) bool       { return h.at(a) != h.at(b) 
 
 func (h *hourly) Pick() Pick {
 	shift := h.shifts[h.hour]
-	return Pick{Seat: shift[0] + h.random.Uint32N(shift[1]-shift[0])}
+	return Pick{Seat: shift[0] + h.random.Uint32N(shift[1]-shift[0]), Rostered: newPhone().now.Add(time.Duration(h.hour) * time.Hour)}
 }
 
 func TestASendersSeatStaysUniformThroughShiftsAndMovesNoMoreThanItMust(t *testing.T) {

@@ -35,6 +35,8 @@ type Pick struct {
 	Release [32]byte // the measurement that the seat had to run at the draw, or a later one that it has moved to
 	Pool    PoolID   // the first choice of the request that it was drawn for
 	Daily   bool     // it is a sender's seat for the day
+	// Rostered is a time of the shift that it was drawn from, or last checked against. Only a sender's tie and a held draw store it.
+	Rostered time.Time
 }
 
 // A Lot is the seats of one verified manifest that a request draws from: those of the first of its pools that meets its floor.
@@ -124,17 +126,17 @@ func (s *State) Claim(c Content, now time.Time) Seating {
 	s.dropExpiredHolds(now)
 	s.pinOthers(c.pool, now)
 	r := s.route(c)
-	switch r.step {
-	case openChat:
+	switch {
+	case r.step == openChat:
 		if c.needsView || s.refuses(r, c) || !s.mayTakeHeld(c, now) {
 			return Seating{}
 		}
 		return s.takeHeld(r, c, now)
-	case retry, share:
-		// The servers caused this retry, so it must not let them outwait the held draw.
+	case r.step == retry || r.step == share || s.overdue(r, now):
+		// The servers caused this retry, or could have ended this tie with a newer view. Neither may rid them of the held draw.
 		s.Pin(now)
-	case goOn, drawOwn:
-		// The servers have a say in which of these a later turn is, so neither may take the held draw.
+	default:
+		// The servers have a say in whether a later turn makes a draw of its own, so none may take the held draw.
 		s.In(c.pool).dropUnpinnedHold()
 	}
 	// A draw needs a manifest. And the phone's clock may have jumped, so Begin decides by the witnesses' whether a tie is over.

@@ -52,13 +52,22 @@ func (s *State) mayMove(tie *Tie, reserve int, now time.Time) bool {
 	if tie.Daily {
 		most, mostIfBarred = MaxDailyMoves, MaxDailyMoves
 	}
-	budget := s.Budget
-	if len(s.Others) > 0 {
-		budget = min(budget, MaxBudget-int(s.In(tie.Account()).Debt))
-	}
+	budget := s.budgetOf(tie)
 	longBarred := !tie.BarredSince.IsZero() && now.Sub(tie.BarredSince) >= OverdraftAfter && tie.Moves < mostIfBarred
 	longFailing := now.Sub(tie.FailingSince) >= OverdraftAfter && tie.Moves < most
 	return budget >= (1+reserve)*Unit && tie.Moves < most || (longBarred || longFailing) && budget-Unit >= MinBudget
+}
+
+func (s *State) budgetOf(tie *Tie) int {
+	return min(s.Budget, MaxBudget-int(s.In(tie.Account()).Debt))
+}
+
+// Stranded follows a Move that did not move. It reports whether the question's sender has waited long enough
+// at a barred seat, which not even an overdraft can pay to leave.
+func (s *State) Stranded(q Seating, now time.Time) bool {
+	tie := s.SendersTie(q.content)
+	return tie != nil && !tie.BarredSince.IsZero() && now.Sub(tie.FailingSince) >= strandedAfter &&
+		(tie.Moves >= MaxDailyMoves || s.budgetOf(tie)-Unit < MinBudget)
 }
 
 // redraw pays to move a tie and those that hold the same request, unless there is no other seat,

@@ -91,7 +91,7 @@ func (s *State) open(r route, p Pick, toll Toll, kind Kind, c Content, now time.
 	tie := Tie{Of: OfRequest, Key: r.keys.request}
 	switch {
 	case c.Daily():
-		tie = Tie{Of: OfSender, Key: r.keys.holder, Rostered: s.latest(now)}
+		tie = Tie{Of: OfSender, Key: r.keys.holder}
 	case c.named():
 		tie = Tie{Of: OfChat, Key: r.keys.holder}
 	}

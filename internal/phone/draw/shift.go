@@ -29,7 +29,7 @@ func (s *State) FollowShift(tie *Tie, lot Lot, shifts Schedule, now, witnessed t
 		return false
 	}
 	pick, before := lot.Pick(), tie.Rostered
-	if tie.Rostered = witnessed; !left && shifts.Has(pick.Seat, before) {
+	if tie.Rostered = pick.Rostered; !left && shifts.Has(pick.Seat, before) {
 		return false
 	}
 	excess.pay(max(tollOf(lot), 0), true, now)

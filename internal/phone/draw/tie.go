@@ -18,6 +18,8 @@ const (
 	// MaxDailyMoves is how often a sender's tie may pay to move, overdraft included.
 	MaxDailyMoves = 2
 
+	// strandedAfter outlasts the eviction of a seat that is still there.
+	strandedAfter = 15 * time.Second
 	// witnessLag is how far the phone's clock may run ahead of the witnesses' and still end ties.
 	witnessLag = time.Minute
 )
@@ -68,9 +70,6 @@ type Tie struct {
 	Owed      bool // that request has had neither an answer nor a verdict
 	Continued bool // the chat has had a later turn
 	Displaced bool // it shares another's draw, so its next turn must go to a draw of its own
-
-	// Rostered is a sender's. It is the time whose shift the seat was last drawn from, or checked against.
-	Rostered time.Time
 }
 
 // NewestChat returns the seat in a pool that is most likely to get another turn, so that Prepare can refresh its bundle.

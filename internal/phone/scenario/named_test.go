@@ -9,12 +9,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/proxy"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/chat"
@@ -157,6 +160,30 @@ func TestAnAppThatRequiresNamesSendsNoChatRequestWithoutOne(t *testing.T) {
 		}
 		if _, err := p.ask("no chat"); err != nil {
 			t.Errorf("Ask: %v", err)
+		}
+	})
+}
+
+// The client of 3c689641 stored these draws, on this simulated clock. A change in how names, senders or words are hashed would lose them.
+func TestChatsAndRequestsThatAnEarlierReleaseStoredKeepTheirSeats(t *testing.T) {
+	simulateChats(t, 2000, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		data, _ := os.ReadFile("testdata/draws-v7")
+		stored, err := device.Parse(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		p.change(func(st *device.State) { st.Draws = stored.Draws })
+		p.fillWallet()
+		answered, retry, broken := p.chat(), p.chat(), p.chat()
+		answered.name, broken.name = "answered", "broken"
+		retry.options, retry.messages = message{"user": "ann"}, []message{says("system", "Be brief.")}
+		got := []uint32{answered.mustSay("My knee").Seat, retry.mustSay("I have a rash").Seat, broken.mustSay("Hello?").Seat}
+		if _, err := p.ask("Am I pregnant?"); err != nil {
+			t.Fatal(err)
+		}
+		if got = append(got, p.seals[3].Seat); !slices.Equal(got, []uint32{159, 346, 346, 907}) || p.freeDraws() > 0 {
+			t.Errorf("they went to the seats %v, with %d free draws", got, p.freeDraws())
 		}
 	})
 }

@@ -149,3 +149,49 @@ func TestSendersFollowEachChangeOfShiftForNothingAndAtNoOtherTime(t *testing.T) 
 		p.wantRedraws(0)
 	})
 }
+
+// Servers that hold seats of the night can have a morning's first request drawn from those. It must not stay there for the day.
+func TestASenderThatDrewFromTheNightsSeatsInTheMorningFollowsTheShift(t *testing.T) {
+	const morning = 8*time.Hour - 20*time.Minute
+	for name, holdBack := range map[string]func(*fabrictest.Fabric, night){
+		"under an old view":              func(f *fabrictest.Fabric, _ night) { stopTheLog(f) },
+		"before the day's seats started": func(f *fabrictest.Fabric, n night) { f.SetSeats(manifest.Out, n.others()...) },
+	} {
+		for _, prepares := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, prepared: %v", name, prepares), func(t *testing.T) {
+				simulateNight(t, func(t *testing.T, _ *phone, f *fabrictest.Fabric, n night) {
+					const phones = 20
+					n.sleepUntil(morning - time.Minute)
+					holdBack(f, n)
+					n.sleepUntil(morning + time.Second)
+					var chats []*conversation
+					for range phones {
+						p := newPhone(t, f, blindlot.MemoryStorage())
+						if p.fillWallet(); prepares {
+							p.Prepare()
+							time.Sleep(8 * time.Second)
+						}
+						c := p.unnamedChat()
+						if d := c.mustSay("Hi"); d.LiveSeats != 10 || prepares != (p.count(client.Prepared) == 1) {
+							t.Fatalf("it drew %+v", p.draws)
+						}
+						p.settle()
+						chats = append(chats, c)
+					}
+					f.Views = nil
+					f.SetSeats(manifest.Live, n.others()...)
+					n.sleepUntil(9 * time.Hour)
+					stayed := 0
+					for _, c := range chats {
+						if n.has(c.mustSay("Hi again").Seat) {
+							stayed++
+						}
+					}
+					if stayed > binomialQuantile(phones, 0.2, 1-1e-7) {
+						t.Errorf("%d of %d senders are at the night's seats, which are a fifth of the day's", stayed, phones)
+					}
+				})
+			})
+		}
+	}
+}

@@ -25,6 +25,7 @@ import (
 
 var (
 	senderDevices = flag.Int("sender-devices", 0, "how many devices live under each app and conduct, in place of one that lives 2 days")
+	senderSeed    = flag.Uint64("sender-seed", 0, "which lives their users lead")
 	senderDays    = flag.Int("sender-days", 180, "how long each of those devices lives")
 	senderSeats   = flag.Uint("sender-seats", 30, "among how many seats those devices meet 3 bad ones")
 )
@@ -272,7 +273,7 @@ func TestAVictimsUnnamedChatsKeepNearTheirShare(t *testing.T) {
 				for device := range lives {
 					t.Run(fmt.Sprint(device), func(t *testing.T) {
 						simulateChats(t, int(seats), func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-							v := &senderVictim{phone: p, app: app, conduct: conduct, seats: seats, held: held, random: rand.New(rand.NewPCG(uint64(8*a+c), uint64(device)))}
+							v := &senderVictim{phone: p, app: app, conduct: conduct, seats: seats, held: held, random: rand.New(rand.NewPCG(*senderSeed<<8+uint64(8*a+c), uint64(device)))}
 							f.Gateway, f.Engine = v.gateway, v.engine
 							if v.live(days); conduct == honest && v.refused > 0 {
 								t.Errorf("%d requests failed in a sound fleet", v.refused)

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"iter"
 	"slices"
+	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -32,9 +33,10 @@ type Pool struct {
 	// Shifts is nil if the whole roster is always in service.
 	Shifts *Shifts `json:"-"`
 
-	// At and Under set these. The seats that leaving has and Roster lacks are draining.
-	leaving manifest.Roster
-	due     int
+	// At and Under set these. Rostered is a time whose shift is Roster. The seats that leaving has and Roster lacks are draining.
+	Rostered time.Time `json:"-"`
+	leaving  manifest.Roster
+	due      int
 	// unapproved marks the one pool of a manifest from before approvals, whose floor ignores its roster.
 	unapproved bool
 }

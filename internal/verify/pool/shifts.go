@@ -55,7 +55,7 @@ func (s *Shifts) shift(t time.Time) manifest.Roster {
 // At returns the pool with only the seats that are drawn at a time in its roster.
 func (p Pool) At(t time.Time) Pool {
 	if p.Shifts != nil {
-		p.Roster, p.leaving = p.Shifts.shift(t.Add(p.Shifts.Drain)), p.Shifts.shift(t)
+		p.Rostered, p.Roster, p.leaving = t, p.Shifts.shift(t.Add(p.Shifts.Drain)), p.Shifts.shift(t)
 	}
 	return p
 }
