@@ -48,14 +48,14 @@ func (s *State) mayMove(tie *Tie, reserve int, now time.Time) bool {
 		tie.FailingSince = now
 	}
 	// Servers can fail a victim unseen, so only a logged bar shows a chat to more seats than it could have paid for.
-	most, mostIfBarred := uint8(MaxMoves), uint8(2*MaxMoves)
+	most, mostIfBarred, kept := uint8(MaxMoves), uint8(2*MaxMoves), uint8(0)
 	if tie.Daily {
-		most, mostIfBarred = MaxDailyMoves, MaxDailyMoves
+		most, mostIfBarred, kept = MaxDailyMoves, MaxDailyMoves, uint8(reserve) // A sender runs out of moves before the budget does.
 	}
 	budget := s.budgetOf(tie)
 	longBarred := !tie.BarredSince.IsZero() && now.Sub(tie.BarredSince) >= OverdraftAfter && tie.Moves < mostIfBarred
 	longFailing := now.Sub(tie.FailingSince) >= OverdraftAfter && tie.Moves < most
-	return budget >= (1+reserve)*Unit && tie.Moves < most || (longBarred || longFailing) && budget-Unit >= MinBudget
+	return budget >= (1+reserve)*Unit && tie.Moves+kept < most || (longBarred || longFailing) && budget-Unit >= MinBudget
 }
 
 func (s *State) budgetOf(tie *Tie) int {

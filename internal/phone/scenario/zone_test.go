@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -71,5 +72,30 @@ func TestTheLastAttemptWaitsForTheManifestToDropALostZone(t *testing.T) {
 			return nil
 		}
 		within(t, 3*time.Second, func() { p.answer("q") })
+	})
+}
+
+// A sender has only two moves for its day. If both fell on a lost zone's seats, it would fail until the day's end.
+func TestASendersLastMoveWaitsForTheManifestToDropALostZone(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		var (
+			dead    sync.Map
+			evicted = time.Now().Add(2500 * time.Millisecond)
+		)
+		f.Gateway = func(r fabrictest.Request) error {
+			if time.Now().Before(evicted) {
+				dead.Store(r.Seat, nil)
+			}
+			if _, isDead := dead.Load(r.Seat); isDead {
+				return problem.SeatUnavailable
+			}
+			return nil
+		}
+		time.AfterFunc(time.Until(evicted), func() {
+			for seat := range dead.Range {
+				f.SetSeats(manifest.Out, seat.(uint32))
+			}
+		})
+		within(t, 10*time.Second, func() { p.unnamedChat().mustSay("Hi") })
 	})
 }
