@@ -42,4 +42,5 @@ The chats' secrets in memory had the same fault of cost: each turn scanned all 4
 - A test plays random requests on a device with a shelf and on one without. They differed: a chat on the shelf stays where it is if another chat moves the request that they share, and has it answered. That shows it to fewer seats, so it was left.
 - No manifest is applied to a tie on the shelf. Its ten minutes of being barred start again, and it pays for following a scarce release when it is recalled.
 - A page is cleared of ended ties only when it is next written.
-- In a browser each lock reads every record, so the cost there does grow with the pages. No browser is expected to hold thousands of open chats.
+- In a browser each lock at first read every record, and pages are never deleted. The 900 pages that one batch of 1,000 named items leaves made a lock take 13 ms in place of 2, in Chromium on a busy machine. A page is now read only when it is needed, and a lock takes 1 to 2 ms either way.
+- A page that is damaged loses its chats, which then draw again, and costs the redraws. One that is deleted, or restored from a backup without the state, costs nothing. No server can cause either.

@@ -29,6 +29,43 @@ test("tabs share one state, even if one is closed while it holds the lock", asyn
   }
 });
 
+// The state holds 64 idle chats, so the first 8 of these lie in pages. A client that forgot them passes once in 4^8 times.
+test("chats that have left the state for its pages keep their seats in another tab", async () => {
+  const tabs = [await browser.tab(), await browser.tab()];
+  const seatOf = async (tab, n, text) => {
+    const outcome = await tab.call("play", { ...device, state: "many", chat: `chat ${n}`, text: text + n });
+    assert.ok(outcome.whole, outcome.message);
+    return outcome.seat;
+  };
+  const seats = [];
+  for (let n = 0; n < 72; n++) seats.push(await seatOf(tabs[0], n, "first"));
+  for (let n = 0; n < 8; n++) assert.equal(await seatOf(tabs[1], n, "second"), seats[n]);
+});
+
+test("taking the lock reads no page of the chats that a browser once had", async () => {
+  const { page } = await browser.tab();
+  const got = await page.evaluate(async () => {
+    const { openRecords } = await import("/node_modules/@larchmere/blindlot/indexeddb.js");
+    const records = await openRecords("pages");
+    let release = await records.lock();
+    await Promise.all(["state", "ties-000", "ties-fff"].map((name, i) => records.save(name, new Uint8Array([i]))));
+    release();
+    await null; // The lock is let go in a microtask.
+    const { getAll } = IDBObjectStore.prototype;
+    let read = 0;
+    IDBObjectStore.prototype.getAll = function (...args) {
+      const request = getAll.apply(this, args);
+      request.addEventListener("success", () => (read += request.result.length));
+      return request;
+    };
+    release = await records.lock();
+    const loaded = await Promise.all(["state", "ties-fff", "ties-001"].map(async (name) => (await records.load(name))?.[0] ?? "none"));
+    release();
+    return { read, loaded };
+  });
+  assert.deepEqual(got, { read: 1, loaded: [0, 2, "none"] });
+});
+
 test("questions wait for the places that another tab has, which leave room for a relay's loss", async () => {
   const [holder, asker] = [await browser.tab(), await browser.tab()];
   const places = 6 * (JSON.parse(device.config).relays.length - 1);

@@ -54,7 +54,7 @@ export interface BrowserHost {
   kind: "browser";
   /** Is a Lock whose release returns at once. Only its holder may load and save. */
   lock(): Promise<() => void>;
-  load(name: string): Uint8Array | undefined;
+  load(name: string): Uint8Array | undefined | Promise<Uint8Array | undefined>;
   save(name: string, record: Bytes): Promise<void>;
   send(method: string, url: string, headers: Fields, body: Bytes | null): Reply;
   /** Queues for one of so many places for open answers. Closing leaves the queue, or frees the place. */

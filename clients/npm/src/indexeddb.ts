@@ -6,6 +6,8 @@ import { BlindlotError } from "./errors.js";
 /** The version of the database's layout and of its lock. Each record has a version of its own, which Go reads. */
 const version = 1;
 const store = "records";
+/** The pages of idle chats have the names from here on. There may be thousands, and an update needs only a few. */
+const firstPage = "ties-";
 
 type Records = Map<IDBValidKey, Uint8Array | undefined>;
 
@@ -28,11 +30,12 @@ function acquire(name: string): Promise<() => void> {
   });
 }
 
-/** Reads every record in one trip to the browser's storage, which costs far more than their bytes do. */
+/** Reads every record but the pages in one trip to the browser's storage, which costs far more than their bytes do. */
 async function readAll(database: IDBDatabase): Promise<Records> {
   const transaction = database.transaction(store);
   const records = transaction.objectStore(store);
-  const read = Promise.all([settled(records.getAllKeys()), settled(records.getAll() as IDBRequest<Uint8Array[]>)]);
+  const names = IDBKeyRange.upperBound(firstPage, true);
+  const read = Promise.all([settled(records.getAllKeys(names)), settled(records.getAll(names) as IDBRequest<Uint8Array[]>)]);
   transaction.commit(); // or the next write would wait a trip for that
   const [keys, values] = await read;
   return new Map(keys.map((key, i) => [key, values[i]]));
@@ -41,7 +44,7 @@ async function readAll(database: IDBDatabase): Promise<Records> {
 export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock" | "load" | "save">> {
   if (!isSecureContext) throw new Error("the page must be served over HTTPS or from localhost, or its tabs cannot lock the state");
   let open: IDBDatabase | undefined;
-  /** What the database holds, while this worker has the lock. */
+  /** What the database holds besides its pages, while this worker has the lock. */
   let records: Records = new Map();
   /** Releases a lock that Go has given up, and has not yet returned from the call in which it did. */
   let unreleased: (() => void) | undefined;
@@ -57,6 +60,10 @@ export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock
       open = undefined;
     };
     return (open = opened);
+  }
+
+  async function readPage(key: string): Promise<Uint8Array | undefined> {
+    return settled((await database()).transaction(store).objectStore(store).get(key) as IDBRequest<Uint8Array | undefined>);
   }
 
   await database();
@@ -83,7 +90,7 @@ export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock
         });
       };
     },
-    load: (key) => records.get(key),
+    load: (key) => (key < firstPage ? records.get(key) : readPage(key)),
     async save(key, record) {
       // Anything less could bring back a spent redraw after a loss of power.
       const transaction = (await database()).transaction(store, "readwrite", { durability: "strict" });
@@ -93,7 +100,7 @@ export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock
         transaction.oncomplete = resolve;
         transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB aborted a write"));
       });
-      records.set(key, record);
+      if (key < firstPage) records.set(key, record);
     },
   };
 }

@@ -43,8 +43,12 @@ func (s *recordStorage) Unlock() error {
 	return nil
 }
 
-func (s *recordStorage) Load(name string) ([]byte, error) {
-	return goBytes(s.host.Call("load", name)), nil
+func (s *recordStorage) Load(name string) (_ []byte, err error) {
+	record := s.host.Call("load", name)
+	if record.InstanceOf(js.Global().Get("Promise")) {
+		record, err = await(context.Background(), record)
+	}
+	return goBytes(record), err
 }
 
 func (s *recordStorage) Save(name string, data []byte) error {
