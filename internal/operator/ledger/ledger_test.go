@@ -224,7 +224,7 @@ func TestABadDiskForgetsNothing(t *testing.T) {
 			tokens := r.spend(first, 30)
 			a.Stop()
 			harm()
-			r.restart(a, c)
+			r.restart(a, b, c)
 			b.Stop()
 			r.remembers(tokens)
 		})
