@@ -28,6 +28,8 @@ type callReader struct {
 
 	stage callStage
 	calls int // that have been named
+	// unopened says that the first call lacks its opening mark.
+	unopened bool
 	// name is that of the latest call, until it has been passed on.
 	name    chat.Name
 	nesting nesting
@@ -160,7 +162,7 @@ func (c *callReader) lead(start string) bool {
 	for _, lead := range leads {
 		_, does, may := sees(c.unread, start+lead)
 		if does {
-			if c.stage = inCall; c.form.bare && c.spoke {
+			if c.stage, c.unopened = inCall, start != c.form.mark; c.form.bare && c.spoke {
 				c.guess = &guess{given: c.given}
 				c.guess.text.WriteString(c.unread)
 			}

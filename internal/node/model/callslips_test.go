@@ -219,3 +219,28 @@ func TestAStreamGetsATextAsItComesAndTheLastBraceOnlyWithTheCallsEnd(t *testing.
 		}
 	}
 }
+
+func TestAnExampleOfACallIsNotMade(t *testing.T) {
+	const call = "<function=f>\n<parameter=mg>\n200\n</parameter>\n</function>"
+	for text, made := range map[string]bool{
+		call + "\n</tool_call>":                                            true,
+		"I have logged it.\n" + call + "\n</tool_call>":                    true,
+		"I will not log it. If you ask me to, I write:\n" + call:           false,
+		"It would be:\n```xml\n" + call + "\n</tool_call>\n```":            false,
+		"It would be:\n```xml\n" + call + "\n```":                          false,
+		"It would be `" + call + "`":                                       false,
+		"The tool with no arguments is called as <function=ff></function>": false,
+	} {
+		for size := 1; size <= len(text); size++ {
+			if _, got, err := appGets(scripts["tags"].form(), slipSchema, text, size); (err == nil) != made || made && len(got) != 1 {
+				t.Errorf("%q, %d at a time, came as %v: %v", text, size, got, err)
+				break
+			}
+		}
+	}
+	// Some SDKs run a tool as soon as its streamed arguments are JSON.
+	reader := scripts["tags"].form().reader(map[chat.Name]schema.Parameters{"f": schema.NewGrammar().Parameters(chat.Schema(slipSchema))})
+	if out, _ := reader.read(call); strings.HasSuffix(argumentsOf(out), "}") {
+		t.Errorf("a stream got %s of a call with neither mark", argumentsOf(out))
+	}
+}

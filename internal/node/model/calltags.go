@@ -52,9 +52,14 @@ func (f *callForm) valueMarks() []string {
 }
 
 // nextTag reads the start of an argument, or sees the end of the call.
+// A call that lacks its opening mark needs its closing one. With neither, it may be an example that the model only shows.
 func (c *callReader) nextTag() bool {
+	end := c.form.tags.End
+	if c.unopened && c.calls == 1 {
+		end = c.form.close
+	}
 	length, opens, mayOpen := sees(c.unread, c.form.tags.BeforeName)
-	_, closes, mayClose := sees(c.unread, c.form.tags.End)
+	_, closes, mayClose := sees(c.unread, end)
 	switch {
 	case opens:
 		c.take(length)
