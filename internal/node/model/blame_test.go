@@ -299,3 +299,32 @@ func TestOnlyItsReleaseOrItsOwnWordMakesAServerOneThatOnlyEmbeds(t *testing.T) {
 		})
 	}
 }
+
+func TestALongPromptMovesOnFromAServerThatFailsThatManyTokens(t *testing.T) {
+	digits := strings.Repeat("7", 12_000)
+	call := `{"role":"assistant","tool_calls":[{"id":"a","type":"function","function":{"name":"f","arguments":"[` + digits + `]"}}]}`
+	for name, body := range map[string]string{
+		"digits":          chatOf(digits, `"n":1`),
+		"Chinese":         chatOf(strings.Repeat("疹", 12_000), `"n":1`),
+		"a tool":          chatOf("q", `"tools":[{"type":"function","function":{"name":"f","description":"`+digits+`"}}]`),
+		"an earlier call": `{"messages":[` + hello + `,` + call + `,{"role":"tool","tool_call_id":"a","content":"a"}]}`,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, limit := newStandIn(t), new(atomic.Int64)
+			s.context = 16_384
+			limit.Store(1 << 20)
+			s.failsIf(func(w http.ResponseWriter, _ *chat.Request, body string) bool {
+				tokens := strings.Count(body, padding) + strings.Count(body, "7") + strings.Count(body, "疹")
+				return statusIf(w, 500, int64(tokens) > limit.Load() || !strings.Contains(body, "messages"))
+			})
+			e, err := connect(t.Context(), &launch.Model{}, 0, s.dial)
+			if err != nil {
+				t.Fatal(err)
+			}
+			limit.Store(10_000)
+			if _, err := put(t, e, chat.Path, body); !errors.Is(err, problem.EngineFailed) {
+				t.Errorf("%s gave %v", name, err)
+			}
+		})
+	}
+}

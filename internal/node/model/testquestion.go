@@ -9,6 +9,7 @@ import (
 	"image"
 	"image/png"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,29 +36,42 @@ const (
 
 // A shape is how much a question asks of the server, apart from what it says. The zero one is that of the plain test.
 type shape struct {
-	text   int // in bytes
+	text   int // in bytes of padding
 	tokens int // that the answer may have
 	medium medium
 }
 
-// shapeOf returns the shape of a request that has been translated for the server.
-func shapeOf(r *chat.Request) shape {
-	s := shape{tokens: *r.MaxTokens}
+// shapeOf returns the shape of a request that has been translated for the server. Its text is as much padding as has about the prompt's tokens.
+// That estimate may be high, so it adds nothing beyond the longest prompt that the server has read.
+func (t *tester) shapeOf(r *chat.Request) shape {
+	s, padded := shape{tokens: *r.MaxTokens}, 0
+	for _, tool := range r.Tools {
+		padded += asPadding(tool.Function.Description) + asPadding(string(tool.Function.Parameters))
+	}
 	for _, m := range r.Messages {
-		if m.Content == nil {
-			continue
+		words := wordsOf(m)
+		s.text, padded = s.text+len(words), padded+asPadding(words)+asPadding(m.ReasoningContent)
+		for _, call := range m.ToolCalls {
+			padded += asPadding(call.Function.Arguments)
 		}
-		s.text += len(m.Content.Text)
-		for _, part := range m.Content.Parts {
-			if part.Type == chat.TextPart {
-				s.text += len(*part.Text)
-			}
-			if part.Type == chat.ImagePart {
-				s.medium = photoMedium
-			}
+		if m.Content != nil && slices.ContainsFunc(m.Content.Parts, func(p chat.Part) bool { return p.Type == chat.ImagePart }) {
+			s.medium = photoMedium
 		}
 	}
+	s.text = max(s.text, min(padded, t.longestRead))
 	return s
+}
+
+// asPadding returns how many bytes of padding have about a text's tokens. It takes each character but a Latin letter or a space for a token.
+func asPadding(text string) (length int) {
+	for _, r := range text {
+		if r == ' ' || 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' {
+			length++
+		} else {
+			length += len(padding)
+		}
+	}
+	return length
 }
 
 var (

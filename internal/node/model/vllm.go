@@ -22,6 +22,8 @@ type vLLMDialect struct {
 	calls    *callForm
 	// gap is the white space that the template writes between reasoning and answer, which the server's parser leaves in the answer.
 	gap string
+	// reasonsOnce says that the template has reasoning only before the answer, and that the server parts it.
+	reasonsOnce bool
 	// hasControlMarks says that those forms hold control tokens, which the server forbids and hides unless it is asked not to.
 	hasControlMarks bool
 	// continues says that the server can go on from a last message of the assistant's.
@@ -42,7 +44,7 @@ func (d *vLLMDialect) learnForms(ctx context.Context, s *server, config *launch.
 	case marks == nil:
 		d.gap = "\n\n" // as is usual among templates that show no earlier reasoning
 	case t.serverReasons:
-		d.gap = trailingSpace(marks.after)
+		d.gap, d.reasonsOnce = trailingSpace(marks.after), marks.areSimple()
 	case marks.areSimple():
 		d.thoughts = marks
 	}
@@ -98,7 +100,7 @@ func (d *vLLMDialect) prefill(r *chat.Request, _ *terms) error {
 // bind gives a request its grammar, if it has one, once its messages are as the server will get them.
 // It returns the context in which to ask the server, and the reader of the answer's reasoning.
 func (d *vLLMDialect) bind(ctx context.Context, s *server, r *chat.Request, t *terms) (context.Context, *thoughtReader, error) {
-	b, thoughts := cmp.Or(t.binding, new(binding)), afterServersThought(d.gap)
+	b, thoughts := cmp.Or(t.binding, new(binding)), afterServersThought(d.gap, d.reasonsOnce)
 	reasoning := schema.Row()
 	if t.expression != nil { // whose grammar leaves no room for the gap, so any white space is the answer's own
 		thoughts = nil

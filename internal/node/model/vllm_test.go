@@ -224,3 +224,19 @@ func TestANodeDoesNotStartOnAVLLMWhoseParserWouldDropCalls(t *testing.T) {
 		}
 	})
 }
+
+// vLLM's parsers for GLM and DeepSeek V4 do this to an answer that quotes <think>.
+func TestAnAnswerFailsIfVLLMTakesAPartOfItForReasoning(t *testing.T) {
+	thought := token(`{"reasoning":"Well."}`)
+	for events, want := range map[string]error{
+		thought + word("It writes ") + token(`{"reasoning":" first."}`):                                               errLateThought,
+		thought + word(`<tool_call>{\"name\": \"f\", \"arguments\": {\"a\": \"`) + thought + word(`\"}}</tool_call>`): errLateThought,
+		word(`\n`) + thought + token(`{"reasoning":"So.","content":"Yes"}`) + word("."):                               nil,
+	} {
+		withVLLM(t, &vLLMStandIn{events: events + ended("stop")}, func(t *testing.T, e *Engine) {
+			if a, err := put(t, e, chat.Path, chatOf("q", `"tools":[{"type":"function","function":{"name":"f"}}]`)); !errors.Is(err, want) {
+				t.Errorf("got %s, %v", a, err)
+			}
+		})
+	}
+}
