@@ -183,13 +183,15 @@ func reusesOnlyItsOwn(t *testing.T, f *fleet, direct http.RoundTripper) {
 	var lastPrompt [3]int
 	const block = 128 // vLLM reuses only whole ones
 	for turn, question := range []string{"What is the capital of France?", "Count to 12."} {
-		want := strings.TrimPrefix(reference.ask(t, question).text, "\n\n")
+		theirs := reference.ask(t, question)
+		want := strings.TrimPrefix(theirs.text, "\n\n")
 		reference.messages[len(reference.messages)-1].Content.Text = want
 		for i, c := range chats {
 			got := c.ask(t, question)
 			ownOnly := lastPrompt[i]/block*block <= got.reused && got.reused <= lastPrompt[i]+turn*c.maxTokens
-			if !ownOnly || got.text != want || want == "" {
-				t.Errorf("turn %d of chat %d: %+v, want %q", turn, i, got, want)
+			// The tuned model needs no earlier turn for its answer, so only the prompt's length shows that it has had them all.
+			if !ownOnly || got.text != want || want == "" || got.read+got.reused != theirs.read+theirs.reused {
+				t.Errorf("turn %d of chat %d: %+v, want %+v", turn, i, got, theirs)
 			}
 			lastPrompt[i] = got.read + got.reused
 		}

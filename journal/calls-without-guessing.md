@@ -56,6 +56,7 @@ It gives up at anything else that it cannot read. **So a call of such a tool now
 ## A call with no opening mark
 
 Users of Qwen3-Coder report that form in about one call of five, so an error would be a poor answer. Where a tag holds the tool's name, that tag now begins a call too. The grammar does not bind such a call, and a strict tool's check still does.
+At first such a call needed no closing mark either, as others do not. An independent test then ended an answer with "If you ask me to, I write:" and an example, and the tool ran. With neither mark, the answer now fails.
 If a call is required, the grammar lets the answer end only after one with the mark, so the model would log a dose twice. Then, and in the other forms, the answer is `rejected` if its words hold part of a call.
 
 **Tests.** `model.TestAnAppGetsTheCallsThatWereMeantOrAnError`, the others in its file, and on real llama.cpp `TestLlamasModelMayQuoteAClosingTag` and `TestACallWithoutItsOpeningMarkIsMadeUnlessACallIsRequired`.

@@ -66,6 +66,20 @@ One chat sent a private word in its schema or tool. Other chats then sent the ri
 | A schema with `patternProperties` | 431 (303 to 547) | 1,290 (870 to 2,127) | 658 (570 to 803) | 667 (510 to 780) |
 | A strict tool | 733 (536 to 992) | 1,023 (637 to 1,400) | 1,214 (897 to 1,378) | 1,170 (752 to 1,499) |
 
+## What an independent test found
+
+A model that wrote none of this tried it afterwards.
+
+| Tried | Outcome |
+|---|---|
+| 421 of the node's grammars on xgrammar, token by token: zod's and pydantic's schemas, 150 seeded ones, their remainders, text beyond ASCII, and five forms of calls | All compiled, and no valid text was forbidden. The pattern `^(\S+\s?)+$` took about 300 ms a token on a loaded machine |
+| vLLM's reasoning parsers, fed calls in three forms under `tool_choice` none, with no server | None that passed a spelled-out sample dropped a call that followed the reasoning |
+| The same, fed an answer that quotes `<think>x</think>` | Without a parser of calls, those of GLM, DeepSeek V4 and Ling move `x` into the reasoning, and the answer has a hole. The node now rejects reasoning that comes after the answer has begun. Others, such as `qwen3`, drop the quoted `</think>` only if one event also holds the real one, so a `stream_interval` makes that likelier |
+
+**Tools beside a schema were tried again, and lost.** Agent frameworks send both, and vLLM serves them if a tool is strict, by a grammar of either calls or JSON. The node got that grammar (`experiments/calls/tools-beside-a-schema.patch`), and scripted models passed.
+On the real server, the tuned model had its tool's result and meant to write "There is rain in Oslo". It never sees the schema, so it had to choose between `{` and the call's mark, and **called the tool a second time**, with status 200.
+vLLM's own grammar erred the other way, and invented `{"sky": "sun"}` in place of the first call. So the refusal stays. A way out might be two passes: one free to call, and a second under the schema if the first ends in words.
+
 ## Costs
 
 - Each chat waits 0.1 to 0.6 s of CPU for its own grammar, and a tool that is not strict now has one too. That runs beside the other answers, and does not hold them up.

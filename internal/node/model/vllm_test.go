@@ -124,6 +124,7 @@ func TestVLLMCompilesOnlyTheNodesGrammarAndKnowsItAgainOnlyInItsOwnChat(t *testi
 	for _, field := range []string{
 		`"json_schema":{"properties":{"a":{}},"patternProperties":{"^x":{}}}`, `"response_format":{"type":"json_object"}`,
 		`"structured_outputs":{"choice":["a\"b","né"]}`, `"structured_outputs":{"regex":"a|b"}`, `"grammar":"root ::= \"a\""`,
+		`"response_format":{"type":"json_schema","json_schema":{"name":"a","schema":{"$comment":"mine","enum":["b","a"]}}}`, `"structured_outputs":{"json":{"const":5e-05}}`,
 		toolOfDose, toolOfDose + `,"tool_choice":"required"`, toolOfDose + `,"parallel_tool_calls":false`,
 	} {
 		v := &vLLMStandIn{events: word("a") + ended("stop")}
