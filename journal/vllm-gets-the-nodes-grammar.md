@@ -72,9 +72,10 @@ A model that wrote none of this tried it afterwards.
 
 | Tried | Outcome |
 |---|---|
-| 421 of the node's grammars on xgrammar, token by token: zod's and pydantic's schemas, 150 seeded ones, their remainders, text beyond ASCII, and five forms of calls | All compiled, and no valid text was forbidden. The pattern `^(\S+\s?)+$` took about 300 ms a token on a loaded machine |
+| 421 of the node's grammars on xgrammar, token by token: zod's and pydantic's schemas, 150 seeded ones, their remainders, text beyond ASCII, and five forms of calls | All compiled, and no valid text was forbidden. |
+| The masks of 15 patterns | `^(\S+\s?)+$` took 260 ms of CPU a token, `^(\w+\s?)+$` 167 and `^[A-Za-z]+(\s[A-Za-z]+)*$` 17, where vLLM's own grammar takes 0.02. A pattern that repeats words now keeps only its characters, at about 0.1 ms. The slowest of the rest, `\S`, takes 4 to 7 |
 | vLLM's reasoning parsers, fed calls in three forms under `tool_choice` none, with no server | None that passed a spelled-out sample dropped a call that followed the reasoning |
-| The same, fed an answer that quotes `<think>x</think>` | Without a parser of calls, those of GLM, DeepSeek V4 and Ling move `x` into the reasoning, and the answer has a hole. The node now rejects reasoning that comes after the answer has begun. Others, such as `qwen3`, drop the quoted `</think>` only if one event also holds the real one, so a `stream_interval` makes that likelier |
+| The same, fed an answer that quotes `<think>x</think>` | Without a parser of calls, those of GLM, DeepSeek V4 and Ling move `x` into the reasoning, and the answer has a hole. The node now rejects reasoning that comes after the answer has begun. A lone `</think>` is dropped with no sign. Others, such as `qwen3`, drop the quoted `</think>` only if one event also holds the real one, so a `stream_interval` makes that likelier |
 
 **Tools beside a schema were tried again, and lost.** Agent frameworks send both, and vLLM serves them if a tool is strict, by a grammar of either calls or JSON. The node got that grammar (`experiments/calls/tools-beside-a-schema.patch`), and scripted models passed.
 On the real server, the tuned model had its tool's result and meant to write "There is rain in Oslo". It never sees the schema, so it had to choose between `{` and the call's mark, and **called the tool a second time**, with status 200.

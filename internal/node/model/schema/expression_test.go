@@ -135,14 +135,14 @@ func TestAGrammarAllowsEachMatchOfAPatternWithAssertionsAnywhere(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		pattern := part(random, 2)
 		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
-		meant, grammar := regexp.MustCompile(pattern), bound(t, string(schema))
+		meant, grammar, forVLLM := regexp.MustCompile(pattern), bound(t, string(schema)), boundForVLLM(t, string(schema))
 		for range 50 {
 			var text string
 			for range random.IntN(5) {
 				text += string(letters[random.IntN(len(letters))])
 			}
 			if quoted, _ := json.Marshal(text); meant.MatchString(text) {
-				if matched++; !grammar.matches(string(quoted)) {
+				if matched++; !grammar.matches(string(quoted)) || !forVLLM.matches(string(quoted)) {
 					t.Fatalf("the grammar of %s forbids %q", pattern, text)
 				}
 			}
@@ -177,5 +177,27 @@ func BenchmarkCostliestPatterns(b *testing.B) {
 				g.Root(g.Value(chat.Schema(schema)))
 			}
 		})
+	}
+}
+
+func boundForVLLM(t *testing.T, schema string) *machine {
+	g := NewGrammar()
+	g.LeavesLengths = true
+	return machineOf(t, g.Root(g.Value(chat.Schema(schema))))
+}
+
+func TestVLLMIsGivenOnlyTheCharactersOfAPatternThatRepeatsWords(t *testing.T) {
+	// Each text breaks its pattern. The grammar leaves the first to the check, and forbids the second.
+	for pattern, texts := range map[string][2]string{
+		`^(\w+\s?)+$`:               {"a  b", "a, b"},
+		`^[A-Za-z]+(\s[A-Za-z]+)*$`: {"a b ", "a 1"},
+		`^[a-z]+(-[a-z]+)*$`:        {"", "a--b"},
+		`^(\d+ )+mg$`:               {"", "1  mg"},
+	} {
+		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
+		m := boundForVLLM(t, string(schema))
+		if left := texts[0]; left != "" && (!m.matches(`"`+left+`"`) || bound(t, string(schema)).matches(`"`+left+`"`)) || m.matches(`"`+texts[1]+`"`) {
+			t.Errorf("under %s, the grammar allows %q: %t, and %q: %t", pattern, left, m.matches(`"`+left+`"`), texts[1], m.matches(`"`+texts[1]+`"`))
+		}
 	}
 }

@@ -22,6 +22,7 @@ import (
 type Grammar struct {
 	// LeavesLengths leaves a text's length over maxCountedLetters to the check of the answer. It is for vLLM, where a count of characters
 	// that may be escaped costs up to 600 ms a token (journal/vllm-gets-the-nodes-grammar.md). llama.cpp counts them cheaply.
+	// Of a pattern that repeats words, the grammar then keeps only the characters.
 	LeavesLengths bool
 
 	reader

@@ -94,7 +94,55 @@ func (g *Grammar) treeOf(pattern string) *syntax.Regexp {
 	if err != nil {
 		return nil
 	}
+	if g.LeavesLengths && repeatsWords(tree) {
+		return &syntax.Regexp{Op: syntax.OpStar, Sub: []*syntax.Regexp{classOf(tree)}}
+	}
 	return tree
+}
+
+// repeatsWords reports whether a tree repeats a group that has both spaces and a repetition of letters, as (\w+\s?)+ does. Most tokens
+// would span several rules there, and vLLM tries each such token at each step. That takes up to 300 ms, while all its answers wait.
+func repeatsWords(re *syntax.Regexp) bool {
+	if isRepetition(re) {
+		return hasAnyOf(re, ' ', ' ') && repeatsLetters(re.Sub[0])
+	}
+	return slices.ContainsFunc(re.Sub, repeatsWords)
+}
+
+func repeatsLetters(re *syntax.Regexp) bool {
+	if isRepetition(re) {
+		return hasAnyOf(re, 'a', 'z')
+	}
+	return slices.ContainsFunc(re.Sub, repeatsLetters)
+}
+
+func isRepetition(re *syntax.Regexp) bool {
+	return re.Op == syntax.OpStar || re.Op == syntax.OpPlus || re.Op == syntax.OpRepeat
+}
+
+func hasAnyOf(re *syntax.Regexp, first, last rune) bool {
+	return slices.ContainsFunc(appendRanges(nil, re), func(pair []rune) bool { return pair[0] <= last && first <= pair[1] })
+}
+
+// appendRanges appends each range of each class in a tree.
+func appendRanges(pairs [][]rune, re *syntax.Regexp) [][]rune {
+	for _, sub := range re.Sub {
+		pairs = appendRanges(pairs, sub)
+	}
+	return slices.AppendSeq(pairs, slices.Chunk(rangesOf(re), 2))
+}
+
+// classOf returns the one class that has every character of a tree.
+func classOf(re *syntax.Regexp) *syntax.Regexp {
+	var all []rune
+	for _, pair := range slices.SortedFunc(slices.Values(appendRanges(nil, re)), slices.Compare) {
+		if last := len(all) - 1; last > 0 && pair[0] <= all[last]+1 {
+			all[last] = max(all[last], pair[1])
+		} else {
+			all = append(all, pair...)
+		}
+	}
+	return &syntax.Regexp{Op: syntax.OpCharClass, Rune: all}
 }
 
 // anywhere changes an expression into one for the whole texts in which it finds a match. A grammar passes over an anchor
