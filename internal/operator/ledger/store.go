@@ -80,6 +80,9 @@ func Create(cfg Config) error {
 	if err := cfg.validateReplica(); err != nil {
 		return err
 	}
+	if cfg.Generation > 0 {
+		return fmt.Errorf("%s is a replacement, and catches up from its peers: start it without creating it", cfg.Name)
+	}
 	return durable.MkdirAll(string(cfg.DataDir))
 }
 

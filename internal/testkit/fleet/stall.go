@@ -21,6 +21,7 @@ type stallWatch struct {
 func watchForStalls() *stallWatch {
 	w := &stallWatch{stopped: make(chan struct{})}
 	go func() {
+		var suspects string
 		for last := int64(-1); ; last = w.ticks.Swap(0) {
 			select {
 			case <-w.stopped:
@@ -28,9 +29,12 @@ func watchForStalls() *stallWatch {
 			case <-time.After(5 * time.Second):
 			}
 			if last != 0 || w.ticks.Load() != 0 {
+				suspects = ""
 				continue
 			}
-			if waiters := stalled(); waiters != "" {
+			// A stall lasts, so the same goroutines must wait in the same places at two looks in a row.
+			waiters, before := stalled(), suspects
+			if suspects = waitedFor.ReplaceAllString(waiters, ""); waiters != "" && suspects == before {
 				fmt.Fprintf(os.Stderr, "The simulated clock has stalled, since these wait for a lock whose holder waits for time to pass. Give it a slow.Mutex.\n\n%s", waiters)
 				os.Exit(1)
 			}
@@ -46,13 +50,21 @@ func (w *stallWatch) tick() {
 
 func (w *stallWatch) stop() { close(w.stopped) }
 
+var waitedFor = regexp.MustCompile(`, \d+ minutes`)
+
 var simulatedState = regexp.MustCompile(`^goroutine \d+ \[([^,\]]*).*synctest bubble`)
+
+// collecting matches a goroutine that may be starting or helping a garbage collection. The runtime takes it out of its bubble meanwhile,
+// and it may hold the very lock that the others want. Only the caller of runtime.Stack is "running".
+var collecting = regexp.MustCompile(`^goroutine \d+ \[(runnable|preempted|semacquire|GC assist|garbage collection|wait for GC|flushing|stopping the world)`)
 
 // stalled returns the stacks of the simulated goroutines that wait for a mutex, unless any other can still run.
 func stalled() (waiters string) {
 	stacks := make([]byte, 256<<20)
 	for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
 		switch state := simulatedState.FindStringSubmatch(stack); {
+		case collecting.MatchString(stack):
+			return ""
 		case state == nil || strings.HasSuffix(state[1], "(durable)"):
 		case strings.Contains(state[1], "Mutex."):
 			waiters += stack + "\n\n"
