@@ -65,7 +65,7 @@ So the three worst pairs were played once more, with twelve devices each, the sa
 
 ## What a second reader found
 
-Each has a test on the real client, which failed first.
+Each has a test that failed first, and all but the last run on the real client.
 
 - **Servers could veto a prepared draw as a tie ended.** Only a view ends a tie. So servers kept an old one, saw the prepared seat, and showed a new view only if they liked it. Otherwise the request counted as a later one, and dropped the draw.
   That gave two chances for a day that began within ten minutes of the last one's end. `3c689641` has the same fault at a named chat's idle hour. The draw is now pinned.
@@ -73,6 +73,7 @@ Each has a test on the real client, which failed first.
 - **A lost zone could take both of a sender's moves.** A question leaves two dead seats in a row, and keeps only the *budget's* last redraw for the manifest that drops them. So up to one in nine of a lost third's senders would end on a dead seat for the day. The tie's last move is now kept too.
 - **A stranger's wrong guesses could go uncounted,** by going on from a shorter chat of the stranger's own. One form works in `3c689641`. With 256 prompts for a caller, a stranger could also open that many chats ahead.
   Such a request now counts. The price is that a regenerated turn can miss the cache while the same caller has other unnamed chats with short answers.
+- **A failed question of `Ask` lost its retry's seat** if a named chat that had shared its draw was then answered. The test of that had been changed, with the new ties, to fail both.
 
 ## A zone is lost under a shared client
 

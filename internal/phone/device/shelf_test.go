@@ -220,6 +220,26 @@ func TestAFullShelfRefusesNewChatsOfThoseWhoFilledItAndForgetsNone(t *testing.T)
 	}
 }
 
+func TestAShelfThatIsFullOfUnansweredQuestionsRefusesNewOnesAndForgetsNone(t *testing.T) {
+	s := newServer(new(onOnePage))
+	ask := func(n int) draw.Seating {
+		q, err := s.turn(draw.Single("/v1/ask", fmt.Append(nil, n)).From(sha256.Sum256(nil)), draw.Abandoned)
+		if err != nil || n > 2*draw.PageSize {
+			t.Fatalf("question %d got %+v, %v", n, q, err)
+		}
+		return q
+	}
+	asked := 0
+	for !ask(asked).Crowded {
+		asked++
+	}
+	for n := range max(asked, draw.PageSize/2) {
+		if q := ask(n); q.Kind != draw.Retry || q.Seat != uint32(n) {
+			t.Fatalf("the retry of question %d got %+v", n, q)
+		}
+	}
+}
+
 func TestACrashAtAnySaveLosesNoChatsSeat(t *testing.T) {
 	const chats = 3 * draw.KeptIdle
 	memory := new(Memory)

@@ -45,6 +45,8 @@ func (s *State) End(q Seating, how Ending, now time.Time) {
 	}
 	switch {
 	case request == nil:
+	case how == Answered && request.Failed && !request.Claimed && holder != nil && holder.Displaced:
+		// The draw is that of a question without a name, which has failed and is still owed its retry.
 	case how == Answered:
 		s.drop(func(t *Tie) bool { return t == request || t.holds(k, q.Pool) && t.Claimed && t.Seat == q.Seat })
 	case how == Settled:

@@ -58,9 +58,7 @@ func (s *State) mayMove(tie *Tie, reserve int, now time.Time) bool {
 	return budget >= (1+reserve)*Unit && tie.Moves+kept < most || (longBarred || longFailing) && budget-Unit >= MinBudget
 }
 
-func (s *State) budgetOf(tie *Tie) int {
-	return min(s.Budget, MaxBudget-int(s.In(tie.Account()).Debt))
-}
+func (s *State) budgetOf(t *Tie) int { return min(s.Budget, MaxBudget-int(s.In(t.Account()).Debt)) }
 
 // Stranded follows a Move that did not move. It reports whether the question's sender has waited long enough
 // at a barred seat, which not even an overdraft can pay to leave.

@@ -54,12 +54,15 @@ func TestAChatThatSharedItsOpeningMeetsOneSeatMoreAtMost(t *testing.T) {
 }
 
 func TestANamedChatThatGoesOnFreesNoRetryOfTheDrawsOwner(t *testing.T) {
-	p := newPhone()
-	owner, sharer := p.want(t, 0, 0, Free), p.wantOf(t, single(0).Named("b"), 0, Retry)
-	p.breakOff(owner)
-	p.breakOff(sharer)
-	p.wantOf(t, single(1).Named("b"), 1, Free)
-	p.want(t, 0, 0, Retry)
+	for _, how := range []Ending{Answered, Unanswered} {
+		p := newPhone()
+		owner, sharer := p.want(t, 0, 0, Free), p.wantOf(t, single(0).Named("b"), 0, Retry)
+		p.breakOff(owner)
+		p.end(sharer, how)
+		p.wantOf(t, single(1).Named("b"), 1, Free)
+		p.end(p.want(t, 0, 0, Retry), Answered)
+		p.want(t, 0, 2, Free)
+	}
 }
 
 func TestARequestThatIsMovedTakesAllItsChatsAlongThoughAnotherIsAnsweredFirst(t *testing.T) {
