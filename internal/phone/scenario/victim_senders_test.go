@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -238,7 +239,7 @@ func (s *senderTally) share(seats, held uint32) float64 {
 // Eight apps that name no chat meet seven conducts of the servers. In every run each request must go to its day's seat, within
 // the bounds on draws, and none may fail in a sound fleet. The share that bad seats read is judged for each pair by this command:
 //
-//	go test -run VictimsUnnamedChats -sender-devices 4 -timeout 0 -v ./internal/phone/scenario
+//	go test -run VictimsUnnamedChats -sender-devices 12 -timeout 0 -v ./internal/phone/scenario
 //
 // A short run is too noisy for that, and a new device's redraws weigh too much in it. It judges the share for each draw, over all pairs.
 func TestAVictimsUnnamedChatsKeepNearTheirShare(t *testing.T) {
@@ -302,7 +303,12 @@ func (s *senderTally) judge(t *testing.T, app senderApp, seats, held uint32) {
 	}
 	t.Logf("%.2f shares (%.2f with its luck): %v chats, %v days, %v draws, %v of them bad. Each device: %.2f",
 		share, s.read/s.chats*float64(seats)/float64(held), s.chats, s.days, s.draws, s.badDraws, s.shares)
-	if share > limit {
-		t.Errorf("want at most %v", limit)
+	// One device of the job's is 0.1 from the mean, so a share counts as within its limit only with its noise.
+	squares, n := 0.0, float64(len(s.shares))
+	for _, own := range s.shares {
+		squares += (own - share) * (own - share)
+	}
+	if noise := 2 * math.Sqrt(squares/(n-1)/n); n < 8 || share+noise > limit {
+		t.Errorf("want at least 8 devices, and at most %v with twice the standard error, which is %.2f", limit, noise)
 	}
 }
