@@ -98,6 +98,7 @@ func (o *operator) askAgain() {
 		})
 	}
 	together(o.users[:talkers], func(u *user) {
+		o.adviseIfStranded(u)
 		var q *question
 		if err := fleet.Await(returnTime, func() error { q = u.chat(0, 1, time.Second); return q.failure() }); err != nil {
 			o.T.Errorf("service has not returned for %s: %v", u.Name, err)
