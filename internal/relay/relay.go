@@ -152,7 +152,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	keys := tickets.New(env.Now)
 	keys.Configure(public)
 	public.SessionTicketsDisabled = cfg.TCPOnly
-	party := tickets.NewParty(keys, id, cfg.Peers, env)
+	party := tickets.NewParty(keys, id, cfg.Peers, string(cfg.DataDir), env)
 	serve.FollowConfig(env, func(next Config) {
 		server.SetHost(next.host()) // before the keys are shared with any new peer
 		party.SetPeers(next.Peers)

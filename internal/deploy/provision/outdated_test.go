@@ -11,7 +11,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -113,18 +112,6 @@ func TestAWholeBackupLetsNoRelayBackIn(t *testing.T) {
 		refuses(t, old, name+" has been removed or replaced", func() error { return Advance(old, top, Operator, TLSAuthority, Introduce, fleet) })
 		must(t, Machines(old, newest, Operator, fleet))
 	}
-}
-
-func TestKnownIssueTheRelaysOldBackupLetsARemovedRelayReachTheOthers(t *testing.T) {
-	f, top := provisioned(t)
-	old := copyOf(t, f)
-	must(t, All(f, without("relay-3"), Options{}))
-	refused := func(f Folder) bool { return identity(t, f, "relay-1").Removals(mtls.Relay)["relay-3"] > 0 }
-	if !refused(f) {
-		t.Fatal("the newest folder does not refuse the removed relay")
-	}
-	err := Machines(old, top, Relays, askingLedger(t, f))
-	known.Issue(t, err == nil && !refused(old), "provisioning from the backup gave %v", err)
 }
 
 func TestTheOperatorMayTakeBackARelaysRemovalThatItsPartyNeverMade(t *testing.T) {

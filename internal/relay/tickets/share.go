@@ -3,7 +3,9 @@ package tickets
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -31,18 +33,21 @@ const (
 	roundTime, retryTime = time.Minute, 5 * time.Second
 )
 
+var errRemoved = errors.New("that relay has been removed or replaced")
+
 // A Party is the relays that share keys, as one of them sees it. Each exchange sends all of one relay's keys and
 // returns all of the other's, over mutual TLS under the party's own authority. The operator has no part in it.
 type Party struct {
 	keys      *Keys
 	peers     atomic.Pointer[[]serve.Endpoint]
 	id        *mtls.Identity
+	removed   *memory
 	unreached atomic.Int64 // peers, in the last round
 }
 
-// NewParty returns the party of a relay with those peers, which may be none.
-func NewParty(keys *Keys, id *mtls.Identity, peers []serve.Endpoint, env serve.Env) *Party {
-	p := &Party{keys: keys, id: id}
+// NewParty returns the party of a relay with those peers, which may be none. dir is its data folder.
+func NewParty(keys *Keys, id *mtls.Identity, peers []serve.Endpoint, dir string, env serve.Env) *Party {
+	p := &Party{keys: keys, id: id, removed: openMemory(id, dir, env.Log)}
 	p.SetPeers(peers)
 	env.Gauge("blindlot_relay_peers_unreached", "Relays of the same party with which the last exchange of ticket keys failed.", func() float64 {
 		return float64(p.unreached.Load())
@@ -63,12 +68,24 @@ func (p *Party) Handler() http.Handler {
 			respond.Problem(w, problem.New(problem.Forbidden, `only the relays under "peers" get ticket keys`))
 			return
 		}
+		p.removed.hear(r.Header, r.TLS)
 		theirs, err := readKeys(r.Body)
 		if err != nil {
 			respond.Problem(w, problem.New(problem.Malformed, "want a list of ticket keys"))
 			return
 		}
-		_ = json.NewEncoder(w).Encode(p.keys.exchange(theirs)) // a peer that has gone asks again
+		var ours []key
+		refused := p.removed.refuses(r.TLS)
+		if !refused {
+			ours = p.keys.exchange(theirs)
+			refused = p.removed.refuses(r.TLS) // Another peer's keys may just have come, with the news of this one's removal.
+		}
+		if refused {
+			respond.Problem(w, problem.New(problem.Forbidden, "%v", errRemoved))
+			return
+		}
+		p.removed.tell(w.Header())
+		_ = json.NewEncoder(w).Encode(ours) // a peer that has gone asks again
 	})
 	return mux
 }
@@ -92,6 +109,7 @@ func (p *Party) Start(ctx context.Context) {
 
 // Run rotates the keys and keeps them the same as the peers', until ctx ends.
 func (p *Party) Run(ctx context.Context) {
+	go p.removed.keep(ctx)
 	var due time.Time
 	for ctx.Err() == nil {
 		if p.keys.Rotate() || time.Now().After(due) {
@@ -134,7 +152,15 @@ func (p *Party) exchange(ctx context.Context, peer serve.Endpoint) error {
 	if err != nil {
 		return err
 	}
+	p.removed.tell(req.Header)
 	config := p.id.ClientConfig(mtls.Peer{Role: mtls.Relay, Name: peer.Name})
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if p.removed.refuses(&state) {
+			return errRemoved
+		}
+		return verify(state)
+	}
 	resp, err := (&http.Transport{DialContext: dial.Context, TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(req)
 	if err != nil {
 		return err
@@ -143,6 +169,7 @@ func (p *Party) exchange(ctx context.Context, peer serve.Endpoint) error {
 	if resp.StatusCode != http.StatusOK {
 		return fmt.Errorf("status %d", resp.StatusCode)
 	}
+	p.removed.hear(resp.Header, resp.TLS)
 	theirs, err := readKeys(resp.Body)
 	if err == nil {
 		p.keys.exchange(theirs)

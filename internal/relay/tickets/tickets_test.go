@@ -129,7 +129,7 @@ func TestRelaysAgreeOnKeysAndOneThatRestartsGetsThem(t *testing.T) {
 	b := serve.Endpoint{Name: "relay-b", Addr: mtlstest.FreeAddr(t)}
 	identity := func(role mtls.Role, name string) *mtls.Identity { return authority.Identity(role, name) }
 	party := func(self, peer serve.Endpoint) *Party {
-		return NewParty(New(c.now), identity(mtls.Relay, self.Name), []serve.Endpoint{peer}, serve.NewEnv(self.Name))
+		return NewParty(New(c.now), identity(mtls.Relay, self.Name), []serve.Endpoint{peer}, t.TempDir(), serve.NewEnv(self.Name))
 	}
 	exchange := func(p *Party, with serve.Endpoint) {
 		for p.exchange(t.Context(), with) != nil {
