@@ -117,12 +117,14 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	}()
 	others := peers{id.HTTPClient(mtls.Issuer), func() []serve.Endpoint { return inZones(ring.Peers(), *zones.Load()) }}
 	defer others.client.CloseIdleConnections()
+	accounts.AskPeers(others.client, others.list)
 	s := newServer(env, logged{log, ring, spends}, accounts, quota, others)
 	private := http.NewServeMux()
 	private.Handle("/log/", deputy.Handler())
 	private.Handle(keys.Prefix, ring.Handler())
 	spends.ServeShards(private)
 	private.Handle("POST "+tallyPath, mtls.Allow(http.HandlerFunc(s.serveTally), mtls.Issuer))
+	private.Handle("GET "+account.SetPath, mtls.Allow(http.HandlerFunc(accounts.ServeSet), mtls.Issuer))
 	env.Needs("account keys", accounts.Ready)
 	env.Needs("token key", func() error {
 		if !ring.Ready() {

@@ -19,6 +19,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/dial"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -55,8 +56,18 @@ type Verifier struct {
 	// met holds, by the hash of a key ID or of a whole token, what reads was when that was first met.
 	met map[[32]byte]uint64
 
+	// set is the one that keys came from, and recalled says that the provider has given this run none.
+	set      storedSet
+	recalled bool
+
 	dir     string // for the last set, or empty
 	storing sync.Mutex
+	// disk yields the last run's set once, after askDisk.
+	disk    chan storedSet
+	askDisk sync.Once
+	// peers returns the other issuers, which peerClient calls. It may be nil.
+	peers      func() []serve.Endpoint
+	peerClient *http.Client
 }
 
 // A reading is one try at the provider's keys. err is set before done is closed.
@@ -75,7 +86,7 @@ func NewVerifier(c Config, log *slog.Logger) (*Verifier, error) {
 		c.Algorithms = asymmetric
 	}
 	c.Algorithms = withSynonyms(c.Algorithms)
-	v := &Verifier{config: c, log: log, wanted: make(chan struct{}, 1), met: map[[32]byte]uint64{}, client: &http.Client{
+	v := &Verifier{config: c, log: log, wanted: make(chan struct{}, 1), met: map[[32]byte]uint64{}, recalled: true, disk: make(chan storedSet, 1), client: &http.Client{
 		Timeout: fetchTimeout,
 		// Reads are rare, and a connection that has gone silent would fail them all.
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, DialContext: dialProvider},
@@ -123,7 +134,7 @@ func (v *Verifier) untilNextRead() time.Duration {
 	return time.Until(v.started.Add(minRefreshGap))
 }
 
-// Ready fails until the keys have been read once, from the provider or from the last run's disk.
+// Ready fails until the keys have been read once, from the provider or from what it last gave an issuer.
 func (v *Verifier) Ready() error {
 	switch keys := v.keys.Load(); {
 	case keys == nil:
@@ -160,15 +171,33 @@ func (v *Verifier) perform(r *reading) {
 	var set storedSet
 	if set, r.err = v.load(); r.err != nil {
 		v.log.Warn("cannot read the identity provider's keys", "error", r.err)
-		v.recall()
 	}
 	withdrawn := v.withdrawsAll(r.err)
 	if withdrawn {
-		v.keys.Store(new([]jose.JSONWebKey))
+		set = storedSet{URL: v.config.JWKSURL, Read: time.Now()}
+		v.take(set, nil)
 	}
-	close(r.done)
-	if r.err == nil || withdrawn {
-		v.store(set) // the zero set replaces one that has the withdrawn keys
+	switch {
+	case r.err == nil || withdrawn:
+		close(r.done)
+		v.store(set)
+	case v.keys.Load() == nil:
+		v.recall()
+		close(r.done)
+	default: // JWTs do not wait for the peers.
+		close(r.done)
+		v.recall()
+	}
+}
+
+// take puts a set that the provider has just given in use.
+func (v *Verifier) take(set storedSet, keys []jose.JSONWebKey) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.set, v.recalled = set, false
+	v.keys.Store(&keys)
+	for _, k := range keys {
+		v.meet(k.KeyID) // so that a token waits for nothing once its key is withdrawn
 	}
 }
 
@@ -268,15 +297,10 @@ func (v *Verifier) load() (storedSet, error) {
 	if err != nil {
 		return storedSet{}, fmt.Errorf("%s%s: %w", v.config.JWKSFile, v.config.JWKSURL, err)
 	}
-	now := time.Now()
-	v.keys.Store(&keys)
-	v.loaded.Store(&now)
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, k := range keys {
-		v.meet(k.KeyID) // so that a token waits for nothing once its key is withdrawn
-	}
-	return storedSet{v.config.JWKSURL, now, data}, nil
+	set := storedSet{v.config.JWKSURL, time.Now(), data}
+	v.take(set, keys)
+	v.loaded.Store(&set.Read)
+	return set, nil
 }
 
 func (v *Verifier) read() ([]byte, error) {

@@ -14,11 +14,13 @@ import (
 const (
 	// storedFile is in the data folder, and holds a storedSet as JSON, summed. It is a cache: one that cannot be read is passed over.
 	storedFile = "provider-keys"
+	// probeFile is beside it, and empty. Writing it shows that the disk takes writes.
+	probeFile = "provider-keys.probe"
 	// maxStoredAge bounds how long a disk can bring back a key that the provider has withdrawn since.
 	maxStoredAge = 24 * time.Hour
 )
 
-// A storedSet is the last key set that a provider gave.
+// A storedSet is the last key set that a provider gave. One with no JWKS withdraws every key.
 type storedSet struct {
 	URL  string    `json:"url"`
 	Read time.Time `json:"read"`
@@ -53,18 +55,15 @@ func (v *Verifier) store(set storedSet) {
 	}
 }
 
-// recall takes the stored set, if the Verifier has no keys. It is called only after a read has failed,
-// so that a stored key never serves while the provider can say that it is withdrawn.
-func (v *Verifier) recall() {
-	if v.dir == "" || v.keys.Load() != nil {
-		return
-	}
-	var set storedSet
+// readStored returns the stored set, or the zero one. It trusts no disk that takes no write, since such a disk may have refused a newer set.
+func (v *Verifier) readStored() (set storedSet) {
 	data, err := summed.Read(filepath.Join(v.dir, storedFile))
-	if err != nil || json.Unmarshal(data, &set) != nil || set.URL != v.config.JWKSURL || time.Since(set.Read).Abs() > maxStoredAge {
-		return
+	if err != nil || json.Unmarshal(data, &set) != nil {
+		return storedSet{}
 	}
-	if keys, err := parseJWKS(set.JWKS); err == nil && v.keys.CompareAndSwap(nil, &keys) {
-		v.loaded.Store(&set.Read)
+	if err := durable.WriteFile(filepath.Join(v.dir, probeFile), nil, 0o600); err != nil {
+		v.log.Warn("passing over the identity provider's stored keys, since the disk takes no write", "error", err)
+		return storedSet{}
 	}
+	return set
 }

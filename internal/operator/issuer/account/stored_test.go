@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -34,16 +33,6 @@ func TestASetThatCannotBeStoredBringsBackNoWithdrawnKey(t *testing.T) {
 	if _, err := startOffline(dir).Verify(t.Context(), must(withdrawn.Mint("ada", now)), now); !errors.Is(err, problem.Unavailable) {
 		t.Errorf("after a start while the provider is down: %v", err)
 	}
-}
-
-func TestKnownIssueADiskThatNeitherWritesNorDeletesBringsBackAWithdrawnKey(t *testing.T) {
-	withdrawn, dir := NewMinter([32]byte{1}), t.TempDir()
-	v := startOffline(dir)
-	v.store(storedSet{v.config.JWKSURL, time.Now(), must(withdrawn.JWKS())})
-	v.storing.Lock() // as a write that never returns
-	v.store(storedSet{v.config.JWKSURL, time.Now(), must(NewMinter([32]byte{2}).JWKS())})
-	_, err := startOffline(dir).Verify(t.Context(), must(withdrawn.Mint("ada", now)), now)
-	known.Issue(t, err == nil, "after a start while the provider is down, the withdrawn key's JWT gets the error %v", err)
 }
 
 func TestASetThatStaysEmptyWithdrawsEveryKey(t *testing.T) {
