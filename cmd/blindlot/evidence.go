@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -67,6 +69,9 @@ func verifyGPU(path string, report, chain []byte, at time.Time) error {
 		return exitError{exitRefused, fmt.Errorf("%s is refused: %w", path, err)}
 	}
 	fmt.Printf("verified\n  hardware  nvidia\n  device    %s\n  nonce     %x\n", d, d.Nonce)
+	for _, index := range slices.Sorted(maps.Keys(d.Measurements)) {
+		fmt.Printf("  %-9s %x\n", fmt.Sprint("index ", index), d.Measurements[index])
+	}
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/platform/chip"
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
@@ -88,25 +89,51 @@ func (c SeatConfig) verifyGPUs(ctx context.Context, nodeConfig []byte, now time.
 	if !c.hasRealChip() {
 		vendors = simvendor.Public().Keys()
 	}
-	return challengeGPUs(ctx, c.GPUs, vendors, now)
+	references, err := c.References()
+	if err != nil {
+		return nil, err
+	}
+	return challengeGPUs(ctx, c.Devices, references, vendors, now)
 }
 
-// challengeGPUs fails unless each GPU is genuine, and answers a new nonce.
-func challengeGPUs(ctx context.Context, collect func(context.Context, [32]byte) ([]byte, error), vendors evidence.Vendors, now time.Time) ([]byte, error) {
+// A collector has a machine's devices of one kind answer a nonce.
+type collector func(context.Context, chip.DeviceKind, [32]byte) ([]byte, error)
+
+// challengeGPUs fails unless each GPU, and each switch that the references count, is genuine, answers a new nonce and runs what they accept.
+// It returns the GPUs' evidence.
+func challengeGPUs(ctx context.Context, collect collector, references gpu.References, vendors evidence.Vendors, now time.Time) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	var nonce [32]byte
 	rand.Read(nonce[:])
-	collection, err := collect(ctx, nonce)
-	if err != nil {
-		return nil, err
+	challenge := func(kind chip.DeviceKind, accepted []gpu.Reference) (collection []byte, count int, err error) {
+		if collection, err = collect(ctx, kind, nonce); err != nil {
+			return nil, 0, err
+		}
+		devices, err := gpu.VerifyAll(vendors.NVIDIA, collection, now)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, d := range devices {
+			if d.Nonce != nonce {
+				return nil, 0, fmt.Errorf("%w: %s answered another nonce", evidence.WrongData, d)
+			}
+			if d.IsSwitch() != (kind == chip.Switch) {
+				return nil, 0, fmt.Errorf("%w: %s is no %s", evidence.WrongChip, d, kind)
+			}
+			if err := d.Match(accepted); err != nil {
+				return nil, 0, err
+			}
+		}
+		return collection, len(devices), nil
 	}
-	devices, err := gpu.VerifyAll(vendors.NVIDIA, collection, now)
-	if err != nil {
-		return nil, err
+	if references.SwitchCount > 0 {
+		if _, count, err := challenge(chip.Switch, references.Switches); err != nil {
+			return nil, fmt.Errorf("the NVSwitches: %w", err)
+		} else if count != references.SwitchCount {
+			return nil, fmt.Errorf("%w: %d NVSwitches answered, and the image expects %d", evidence.WrongChip, count, references.SwitchCount)
+		}
 	}
-	if i := slices.IndexFunc(devices, func(d *gpu.Device) bool { return d.Nonce != nonce }); i >= 0 {
-		return nil, fmt.Errorf("GPU %d: %w: it answered another nonce", i, evidence.WrongData)
-	}
-	return collection, nil
+	collection, _, err := challenge(chip.GPU, references.GPUs)
+	return collection, err
 }

@@ -14,7 +14,6 @@ import (
 	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/operator/platform/chip"
 	"larchmere.example/blindlot/internal/operator/platform/simvendor"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
@@ -84,34 +83,54 @@ func TestAPlatformDoesNotQuoteUnderARetiredAuthority(t *testing.T) {
 
 func TestEachGPUMustAnswerANewNonce(t *testing.T) {
 	now, vendor, m := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), simvendor.Public(), simvendor.Machine{GPUs: 2}
-	honest := func(_ context.Context, nonce [32]byte) ([]byte, error) { return vendor.GPUs(m, nonce), nil }
-	earlier, err := challengeGPUs(t.Context(), honest, vendor.Keys(), now)
+	honest := func(_ context.Context, _ chip.DeviceKind, nonce [32]byte) ([]byte, error) {
+		return vendor.GPUs(m, nonce), nil
+	}
+	earlier, err := challengeGPUs(t.Context(), honest, simvendor.References(0), vendor.Keys(), now)
 	if err != nil {
 		t.Fatal(err)
 	}
-	replay := func(context.Context, [32]byte) ([]byte, error) { return earlier, nil }
-	if _, err := challengeGPUs(t.Context(), replay, vendor.Keys(), now); !errors.Is(err, evidence.WrongData) {
+	replay := func(context.Context, chip.DeviceKind, [32]byte) ([]byte, error) { return earlier, nil }
+	if _, err := challengeGPUs(t.Context(), replay, simvendor.References(0), vendor.Keys(), now); !errors.Is(err, evidence.WrongData) {
 		t.Errorf("earlier evidence: %v", err)
 	}
-	if _, err := challengeGPUs(t.Context(), honest, evidence.RealVendors(), now); !errors.Is(err, evidence.NotGenuine) {
+	if _, err := challengeGPUs(t.Context(), honest, simvendor.References(0), evidence.RealVendors(), now); !errors.Is(err, evidence.NotGenuine) {
 		t.Errorf("a simulated GPU beside a real chip: %v", err)
 	}
 }
 
-// A genuine GPU signs whatever it has loaded. Only NVIDIA's reference values would show that this is not a released driver.
-func TestKnownIssueAGPUPassesWithAnyMeasurement(t *testing.T) {
+// A genuine device signs whatever it has loaded, so only the reference values show that it runs what NVIDIA released.
+func TestEachGPUAndSwitchMustMatchTheReferenceValues(t *testing.T) {
 	now, vendor := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), simvendor.Public()
-	altered := func(_ context.Context, nonce [32]byte) ([]byte, error) {
-		e := vendor.GPU(1, 0, nonce, func(report []byte) {
-			const afterNonce = 4 + len(nonce)
-			_, measurement, found := bytes.Cut(report[afterNonce:], []byte{1, 1, 51, 0, 1, 48, 0}) // the head of its block
-			if !found {
-				t.Fatal("the report has no measurement")
-			}
-			copy(measurement[:48], "not what NVIDIA has released")
-		})
-		return json.Marshal(gpu.Collection{Devices: []gpu.Evidence{e}})
+	alter := func(report []byte) {
+		const afterNonce = 4 + 32
+		_, measurement, _ := bytes.Cut(report[afterNonce:], []byte{1, 1, 51, 0, 1, 48, 0}) // the head of its block
+		copy(measurement[:48], "not what NVIDIA has released")
 	}
-	_, err := challengeGPUs(t.Context(), altered, vendor.Keys(), now)
-	known.Issue(t, err == nil, "the platform's verdict on a GPU with an altered measurement is %v", err)
+	type machine map[chip.DeviceKind][]gpu.Evidence
+	for name, c := range map[string]struct {
+		change func(m machine, nonce [32]byte)
+		want   error
+	}{
+		"as released":          {func(machine, [32]byte) {}, nil},
+		"an altered GPU":       {func(m machine, n [32]byte) { m[chip.GPU][1] = vendor.GPU(1, 1, n, alter) }, evidence.WrongImage},
+		"an altered switch":    {func(m machine, n [32]byte) { m[chip.Switch][1] = vendor.Switch(1, 3, n, alter) }, evidence.WrongImage},
+		"a replayed switch":    {func(m machine, _ [32]byte) { m[chip.Switch][1] = vendor.Switch(1, 3, [32]byte{}, nil) }, evidence.WrongData},
+		"a hidden switch":      {func(m machine, _ [32]byte) { m[chip.Switch] = m[chip.Switch][:1] }, evidence.WrongChip},
+		"one switch twice":     {func(m machine, _ [32]byte) { m[chip.Switch][1] = m[chip.Switch][0] }, evidence.WrongChip},
+		"GPUs as the switches": {func(m machine, _ [32]byte) { m[chip.Switch] = m[chip.GPU] }, evidence.WrongChip},
+		"switches as the GPUs": {func(m machine, _ [32]byte) { m[chip.GPU] = m[chip.Switch] }, evidence.WrongChip},
+	} {
+		collect := func(_ context.Context, kind chip.DeviceKind, nonce [32]byte) ([]byte, error) {
+			m := machine{
+				chip.GPU:    {vendor.GPU(1, 0, nonce, nil), vendor.GPU(1, 1, nonce, nil)},
+				chip.Switch: {vendor.Switch(1, 2, nonce, nil), vendor.Switch(1, 3, nonce, nil)},
+			}
+			c.change(m, nonce)
+			return json.Marshal(gpu.Collection{Devices: m[kind]})
+		}
+		if _, err := challengeGPUs(t.Context(), collect, simvendor.References(2), vendor.Keys(), now); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
 }

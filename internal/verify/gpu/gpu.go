@@ -1,7 +1,7 @@
 // Package gpu verifies the evidence of NVIDIA's confidential GPUs and NVSwitches. Platforms and monitors use it, and phones do not.
 //
-// It shows that a genuine device, whose boot ROM certified the firmware that signed, has answered a nonce. It does no I/O,
-// so it knows nothing of revocation, and it does not compare the device's measurements with NVIDIA's reference values.
+// It shows that a genuine device, whose boot ROM certified the firmware that signed, has answered a nonce, and compares
+// its measurements with reference values. It does no I/O, so it knows nothing of revocation.
 package gpu
 
 import (
@@ -46,12 +46,17 @@ type Device struct {
 	Nonce [32]byte
 	// Chain leads from its firmware's certificate, through its own, to NVIDIA's root.
 	Chain []*x509.Certificate
+	// Measurements are what it says that it runs, by index.
+	Measurements map[uint8]Measurement
 }
 
 // String returns the device's name and the serial number that NVIDIA gave it.
 func (d *Device) String() string {
 	return fmt.Sprintf("%s %x", d.Chain[1].Subject.CommonName, d.Chain[1].SerialNumber)
 }
+
+// IsSwitch tells an NVSwitch from a GPU by its boot ROM's name, which NVIDIA signed.
+func (d *Device) IsSwitch() bool { return strings.HasPrefix(d.Chain[1].Subject.CommonName, "LS_10 ") }
 
 // VerifyAll checks a Collection in JSON, which must have at least one device, and none twice.
 func VerifyAll(root *ecdsa.PublicKey, collection []byte, now time.Time) (devices []*Device, err error) {
@@ -87,12 +92,12 @@ func Verify(root *ecdsa.PublicKey, e Evidence, now time.Time) (*Device, error) {
 	if !ok || key.Curve != elliptic.P384() || !ecdsa.Verify(key, digest[:], new(big.Int).SetBytes(r.signature[:half]), new(big.Int).SetBytes(r.signature[half:])) {
 		return nil, fmt.Errorf("%w: the certificate's device did not sign the report", evidence.NotGenuine)
 	}
-	// Only a switch may name no firmware. It is known by its boot ROM's name, which NVIDIA signed.
-	excused := r.firmware == nil && strings.HasPrefix(chain[1].Subject.CommonName, "LS_10 ")
+	d := &Device{r.nonce, chain, r.measurements}
+	excused := r.firmware == nil && d.IsSwitch() // Only a switch may name no firmware.
 	if !excused && !certifiesFirmware(chain[0], r.firmware) {
 		return nil, fmt.Errorf("%w: the report names other firmware than the device's boot ROM certified", evidence.NotGenuine)
 	}
-	return &Device{r.nonce, chain}, nil
+	return d, nil
 }
 
 // The extensions of TCG's DICE in which Hopper and Blackwell hold the digest of their firmware.

@@ -12,7 +12,8 @@ type report struct {
 	signed, signature []byte
 	nonce             [32]byte
 	// firmware is the digest of the firmware that signed. Switches leave it out.
-	firmware []byte
+	firmware     []byte
+	measurements map[uint8]Measurement
 }
 
 const (
@@ -35,6 +36,9 @@ func parseReport(data []byte) (r report, ok bool) {
 		s.ReadBytes(&head, len(responseHead)) && string(head) == responseHead && s.Skip(parametersAndCount) &&
 		readSized(&s, 3, &measurements) && s.Skip(len(r.nonce)) && readSized(&s, 2, &opaque) && len(s) == signatureSize
 	r.signed, r.signature = data[:len(data)-len(s)], s
+	if ok {
+		r.measurements, ok = parseMeasurements(measurements)
+	}
 	for ok && !opaque.Empty() {
 		var kind int
 		var value cryptobyte.String
@@ -43,6 +47,25 @@ func parseReport(data []byte) (r report, ok bool) {
 		}
 	}
 	return r, ok
+}
+
+// parseMeasurements reads blocks in DMTF's format, and keeps those that are digests of SHA-384. No index may stand twice.
+func parseMeasurements(s cryptobyte.String) (all map[uint8]Measurement, ok bool) {
+	const formatDMTF, rawBit = 1, 0x80
+	all = map[uint8]Measurement{}
+	var seen [256]bool
+	for !s.Empty() {
+		var index, format, kind uint8
+		var block, value cryptobyte.String
+		if !s.ReadUint8(&index) || !s.ReadUint8(&format) || !readSized(&s, 2, &block) || seen[index] {
+			return nil, false
+		}
+		seen[index] = true
+		if format == formatDMTF && block.ReadUint8(&kind) && kind&rawBit == 0 && readSized(&block, 2, &value) && len(value) == len(Measurement{}) {
+			all[index] = Measurement(value)
+		}
+	}
+	return all, true
 }
 
 // readNumber reads a little-endian number of at most three bytes.

@@ -25,6 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/evidence/trim"
+	"larchmere.example/blindlot/internal/verify/gpu"
 )
 
 // Config says where a seat's evidence comes from. The zero Config is this machine.
@@ -93,17 +94,40 @@ func findVCEK(table []byte) ([]byte, error) {
 	return nil, errors.New(`the host supplies no certificate (VCEK) for the chip: install it on the host, or name its file in the key "chip_certificate"`)
 }
 
-// collector is part of the measured image. No config names it, or the operator could run any program beside the root key.
-const collector = "/usr/bin/nvattest"
+// These are part of the measured image. No config names them, or the operator could run any program beside the root key, and accept any GPU.
+const (
+	collector      = "/usr/bin/nvattest"
+	referencesFile = "/usr/share/blindlot/gpu-references.json"
+)
 
-// GPUs has each of the machine's GPUs answer a nonce, and returns a gpu.Collection in JSON.
-func (c Config) GPUs(ctx context.Context, nonce [32]byte) ([]byte, error) {
+// References returns what the image accepts of the machine's GPUs and switches.
+func (c Config) References() (r gpu.References, err error) {
+	if c.SimulatedMachine != "" {
+		return simvendor.References(0), nil
+	}
+	if err = config.Load(referencesFile, &r); err != nil {
+		err = fmt.Errorf("the guest's image must hold the GPUs' reference values, as docs/operations/hardware.md says: %w", err)
+	}
+	return r, err
+}
+
+// A DeviceKind is what NVIDIA's collector calls GPUs or NVSwitches.
+type DeviceKind string
+
+// The kinds of device. A simulated machine has only GPUs.
+const (
+	GPU    DeviceKind = "gpu"
+	Switch DeviceKind = "nvswitch"
+)
+
+// Devices has each of the machine's devices of a kind answer a nonce, and returns a gpu.Collection in JSON.
+func (c Config) Devices(ctx context.Context, kind DeviceKind, nonce [32]byte) ([]byte, error) {
 	if c.SimulatedMachine != "" {
 		var m simvendor.Machine
 		err := config.Load(string(c.SimulatedMachine), &m)
 		return simvendor.Public().GPUs(m, nonce), err
 	}
-	cmd := exec.CommandContext(ctx, collector, "collect-evidence", "--device", "gpu", "--nonce", hex.EncodeToString(nonce[:]), "--format", "json")
+	cmd := exec.CommandContext(ctx, collector, "collect-evidence", "--device", string(kind), "--nonce", hex.EncodeToString(nonce[:]), "--format", "json")
 	cmd.Env = []string{}
 	collection, err := cmd.Output()
 	if err != nil {

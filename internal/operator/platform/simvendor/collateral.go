@@ -39,7 +39,7 @@ func (v *Vendor) Collateral(b Bulletin) map[string][]byte {
 	}
 	files := map[string][]byte{"genoa.pem": inPEM(ask, ark), "genoa.crl": b.list(ark, v.amd, revoked), "intel.json": v.intelCollateral(b)}
 	for chip := uint32(1); chip <= b.Chips; chip++ {
-		chain, keys := v.gpuChain(chip, 0)
+		chain, keys := v.gpuChain("GH100", chip, 0)
 		for i := 1; i < len(chain)-1; i++ {
 			status := ocsp.Response{SerialNumber: chain[i].SerialNumber, ThisUpdate: b.From, NextUpdate: b.Until}
 			if i == 1 && slices.Contains(b.Revoked, chip) {
