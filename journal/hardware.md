@@ -49,6 +49,22 @@ A running fleet of 8 seats was converted, and its floor then raised over one sea
 - **That two drills fit on eight shared cores beside a compiler.** The generator ran 7 to 16 s late and shed up to 7,660 questions, so `hostile` failed its rows on errors on both kinds, and `hostile-hardware` on one. No promise broke.
   One at a time, with the same workloads, both passed on both kinds. `hostile-rules` passed on TDX, and `faults` on SEV-SNP.
 
+## Reference values and switches
+
+A genuine GPU signs whatever it has loaded, and the platform accepted any measurement. The manual left the comparison to the image, where nothing showed whether it was done.
+
+| Option | Verdict |
+|---|---|
+| The platform runs `nvattest attest`, and trusts its verdict | It needs NVIDIA's signed manifests, and we have neither one of them nor a confidential GPU, so no line of it could be tested |
+| Values in the approval | Approvers would see them, but the operator supplies the trust root that a platform goes by, and phones do not check GPUs |
+| **A file in the measured image** | Chosen. It is approved with the image, which holds the driver anyway. A platform with no file launches nothing on GPUs |
+
+The four published reports parse: 64 digests from each GPU, of which 27 to 31 are not zero, and 31 from the switch. Each matches a reference made from its own values, and none of the other three.
+The two Hoppers differ in 21 values, so a fleet needs a list of references. One digest of a whole report would be shorter, but NVIDIA's manifests mark some values inactive and allow several for others.
+The file counts the switches, or a host could hide an altered one.
+
+**Not shown:** that a real fleet's reports match values copied from NVIDIA's manifests, and the collector's output for switches. Nothing checks that the switches which answer are those that the GPUs are wired to, and monitors get no evidence of switches.
+
 ## Not built
 
-A guest image. Comparing a GPU's measurements with NVIDIA's reference values, and challenging NVSwitches. NVIDIA's statuses have been read only from the simulated vendor, since no real response was at hand.
+A guest image. NVIDIA's statuses have been read only from the simulated vendor, since no real response was at hand.

@@ -10,4 +10,5 @@
 
 **Tests.** `keys.TestAMachineWhoseDiskHangsStillGetsNewKeys` and `gateway.TestTheDirectoryFollowsSeatsWithoutWaitingForItsDisk`.
 
-**What is left.** Ended keys stay on such a disk until it works again.
+**What is left.** Ended keys stay on such a disk until it works again. No program can change a disk that takes no write.
+Wrapping the keys would help only if the wrapping key lay elsewhere and could be erased. In memory alone, it would not outlive the restart that the disk is there for. On the peers, it would leave a fleet that restarts together with the same problem, for the wrapping key.
