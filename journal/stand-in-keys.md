@@ -41,7 +41,11 @@ Instead a device that has cause asks before it draws, as it does in a shortage o
 
 - The first draft added a field by which a gateway said that no shard votes. It was never sent: relays refuse questions themselves when every gateway lacks the ledger. Their 503 is the signal now.
 - Holding a wary device at any failure of that request kept a hostile relay from ever raising the alarm, and three tests of it failed. It now goes on to draw unless the failure is that 503.
-- Questions that already hold a seat still count, such as the later turns of eight chats behind one proxy.
+- Questions that already held a seat still counted, and since unnamed chats keep a seat for a day, that was most of a proxy's. Twenty users of one client asked twice a second through an outage of a minute, on the simulated fleet.
+  With the ledger down, 56 of 63 failures of open chats said `steering-suspected`, and 56 of 65 of unnamed ones. With issuers that refused connections, 40 of 48 and 35 of 42 did. With silent issuers none did, since no relay had been asked.
+  Such a question now asks for room too before it names its seat, once the device has cause, and does not count if it ends there or without a token. Then none of about 55 failures said so, in each case: `fleet.TestAnOutageOfTheLedgerOrTheIssuersBlamesNeitherSteeringNorTheSignal`.
+- That gives servers nothing new. A request for room names no seat, and every draw that they see and fail still counts. A silent relay or issuer could always end a turn uncounted.
+  The questions that name their seats before the first refusal must count, since the phone sees the same from a gateway that fails them for those seats.
 
 One question had ended `offline` as the issuers came back, and could not be repeated. One way to that is a token that comes just before the deadline, and a relay that is then slow. A test shows it, and it is now `unavailable`. Whether it was that question's way is not known.
 

@@ -41,7 +41,7 @@ func showApproval(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	a, err := s.Approval(time.Now())
+	a, err := approvalInForce(s)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func draftApproval(ctx context.Context, args []string) error {
 		return err
 	}
 	// The operator writes the manifest, so nothing is carried over that the app team did not sign.
-	prev, err := s.Approval(time.Now())
+	prev, err := approvalInForce(s)
 	if errors.Is(err, view.Unapproved) && s.Manifest().Approval != nil {
 		return fmt.Errorf("the log's approval is not the app team's: %w", err)
 	} else if err != nil {
@@ -153,4 +153,16 @@ func publishApproval(fs *flag.FlagSet) operatorFunc {
 		}
 		return err
 	}
+}
+
+// approvalInForce returns the manifest's approval, if the trust root's offline keys signed it and it has not expired.
+func approvalInForce(s *view.Snapshot) (*manifest.Approval, error) {
+	a := s.Manifest().Approval
+	if err := s.Root().CheckApproval(a); err != nil {
+		return nil, fmt.Errorf("%w: %w", view.Unapproved, err)
+	}
+	if !time.Now().Before(a.Expiry) || !s.Time().Before(a.Expiry) {
+		return nil, fmt.Errorf("%w: approval %d expired at %s", view.ApprovalExpired, a.Serial, a.Expiry.Format(time.RFC3339))
+	}
+	return a, nil
 }

@@ -87,6 +87,7 @@ type routes struct {
 	missedAck  time.Time
 	issued     time.Time // when an issuer last gave a good reply, by the steady clock
 	overloaded time.Time
+	outage     time.Time // when relays last had no gateway for one of several questions
 	short      time.Time // when a server last told of a shortage, or a question found a node busy at a second or later attempt
 }
 

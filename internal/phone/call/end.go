@@ -98,10 +98,12 @@ func (c *Call) ending(e Ending) draw.Ending {
 	}
 	code := e.Failure.Code
 	hasty := code == Canceled && e.Waited < stalled && !e.Teased
+	// An open chat that was stopped before it named its seat was not failed for that seat, and made no draw that servers saw.
+	atDoor := !c.seat.asked && (c.seat.seating.Continues || c.seat.seating.Daily) && (c.machine.AsksRoom() || c.token.state == noToken && c.driver.Stock().Empty)
 	switch {
 	case c.answer.state == answerRefused && code != Canceled && code != Interrupted:
 		return draw.Settled
-	case !c.requests.reached || code == StorageFailed || hasty || e.NoSignIn:
+	case !c.requests.reached || code == StorageFailed || hasty || e.NoSignIn || atDoor:
 		return draw.Abandoned
 	default:
 		return draw.Unanswered

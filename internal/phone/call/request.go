@@ -244,7 +244,7 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send, through Reg
 }
 
 func (c *Call) fillForSeat(x *Request, s question.Send) {
-	c.seat.named = true
+	c.seat.named, c.seat.asked = true, true
 	switch {
 	case s.Need == question.Bundle:
 		x.Inner = wholeRequest(asks.BundleRequest(c.seat.number()))
@@ -357,6 +357,9 @@ func (c *Call) fail(now Time, id question.ID, fault question.Fault) {
 	outage := fault.Outage && c.goal == question.Answer && c.machine.Misses() > 1
 	if (outage || fault.Cause == question.Busy && c.machine.Attempts() > 1) && c.device.asking > 1 {
 		c.device.routes.short = now.Wall
+	}
+	if outage && c.device.asking > 1 {
+		c.device.routes.outage = now.Wall
 	}
 	if fault.Cause == question.Busy && c.seat.seating.Daily && !c.answer.delivered {
 		c.enqueue(Yield{})

@@ -23,6 +23,7 @@ type seat struct {
 	redraws  int          // that the budget would pay for, as of the last Update
 	wary     bool         // likewise
 	named    bool         // a gateway may have seen a seat of the call's
+	asked    bool         // this call has itself sent one a request for a seat
 	offShift bool         // the held draw's seat was, as the question was asked
 	// waitsUntil names the wait that is on record while the question has no seat, if there is one.
 	waitsUntil time.Time
@@ -49,7 +50,8 @@ func Redraws(st *device.State) int { return max(0, st.Draws.Budget/draw.Unit+st.
 // wary reports whether the device is halfway to the steering alarm. It then makes sure of a token and of a gateway's ledger
 // before each draw, so that an outage of the issuers or the ledger fails its questions where that raises no alarm.
 func wary(st *device.State) bool {
-	return st.Draws.In(st.Draws.LastPool()).Alarm.Run >= draw.AlarmRun/2
+	last := draw.Pick{Pool: st.Draws.LastPool(), Daily: true}
+	return max(st.Draws.In(last.Pool).Alarm.Run, st.Draws.In(last.Account()).Alarm.Run) >= draw.AlarmRun/2
 }
 
 // Heard is what the app has read of an answer that is still open.
@@ -279,7 +281,8 @@ func (c *Call) hold(seating draw.Seating, kind DrawKind) {
 			c.seat.recipient = c.device.kept.recipient(seating.Tie, seating.Seat)
 		}
 	}
-	c.continueChat(&s, func(Time) {
+	c.continueChat(&s, func(now Time) {
+		s.AskRoom = first && (seating.Continues || seating.Daily) && (c.seat.wary || within(admissionLasts, c.device.routes.outage, now))
 		c.adopt(work, &s)
 		if c.seat.recipient != nil {
 			s.Bundle = c.seat.recipient.Bundle()

@@ -124,9 +124,12 @@ const (
 	granted // a gateway has said that there is room, or the question has gone on without asking
 )
 
-// wantsRoom reports whether the question must ask for room now. Only a recent view shows its pool.
+// AsksRoom reports whether the question is waiting for a gateway to say that there is room.
+func (m *Machine) AsksRoom() bool { return m.room == asking }
+
+// wantsRoom reports whether the question must ask for room now. Before a draw, only a recent view shows its pool.
 func (m *Machine) wantsRoom(f Facts) bool {
-	return m.room != granted && (f.Short || f.Wary) && m.recent(f, timing.DrawAge) && f.View.Gateway
+	return m.room != granted && f.View.Gateway && (m.seat.askRoom || (f.Short || f.Wary) && m.recent(f, timing.DrawAge))
 }
 
 // acknowledged reports whether a relay has given a sign for any open request, and so may yet let the question in.

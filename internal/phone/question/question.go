@@ -70,7 +70,8 @@ type seat struct {
 	bundle   []byte // nil until one has come
 	cached   bool   // it came before this call, so it may simply have expired
 	admitted bool   // it is verified
-	retry    bool   // as in its Seating
+	askRoom  bool   // as in its Seating
+	retry    bool   // likewise
 	rekeys   int
 
 	sealed  bool // there is an envelope that later messages repeat

@@ -15,6 +15,8 @@ type Seating struct {
 	Daily bool
 	// Ahead says that it was drawn from an old view, so a new one must have the chance to veto it.
 	Ahead bool
+	// AskRoom says that the servers may all be down, so the question asks a gateway for room before it names the seat.
+	AskRoom bool
 	// Bundle is the seat's, if the device has kept one for this conversation or this prepared draw.
 	Bundle []byte
 	// Part says that a part of the body is to go ahead, or has gone, and PartStored that the seat has it.
@@ -45,10 +47,10 @@ func (m *Machine) Seated(s Seating) {
 	m.call.PartSize = cmp.Or(s.PartSize, m.call.PartSize)
 	m.seated = true
 	m.later, m.daily = s.Later, s.Daily
-	if m.ahead = s.Ahead; !s.Ahead {
+	if m.ahead = s.Ahead; !s.Ahead && !s.AskRoom {
 		m.room = granted
 	}
-	m.seat = seat{retry: s.Retry, bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
+	m.seat = seat{askRoom: s.AskRoom, retry: s.Retry, bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
 	m.seat.history.sizes = s.History
 }
 

@@ -47,18 +47,6 @@ func (s *Snapshot) CosignedWithin(maxAge time.Duration, now time.Time) bool {
 // since the log had that many entries.
 func (s *Snapshot) WithdrawnSince(size uint64) bool { return size <= s.manifest.LastWithdrawal }
 
-// Approval returns the manifest's approval, if the trust root's offline keys
-// signed it and it has not expired. Callers must not change it.
-func (s *Snapshot) Approval(now time.Time) (*manifest.Approval, error) {
-	if err := s.root.CheckApproval(s.manifest.Approval); err != nil {
-		return nil, refuse(Unapproved, "%v", err)
-	}
-	if r := s.unexpired(now); r != nil {
-		return nil, r
-	}
-	return s.manifest.Approval, nil
-}
-
 // unexpired goes by the witnesses' clocks too, in case the local one is held back.
 func (s *Snapshot) unexpired(now time.Time) *Refusal {
 	a := s.manifest.Approval
