@@ -33,7 +33,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A wait at dead issuers | `scenario.AQuestionAfterEachProbeWaitsAtDeadIssuers` | [The rest of a fix](bugs/spare-token-lures-into-dead-issuers.md) |
 | A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open) |
 | A wrapped clone of the transport | `scenario.AWrappedCloneOfTheTransportMissesANewAuthority` | [No safe way found](bugs/own-transport-misses-new-authority.md) |
-| Vite 7 and a hoisted package | "a copy in a workspace's Vite folder finds a hoisted worker" in `interop/npm/package.test.js` | [The rest of a fix](bugs/vite-7-dev-loses-worker.md) |
 | A nearly full relay | **None.** See below | [Not traced](relay-tail.md#one-core-in-a-surge) |
 | Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `admit.QuestionsFromTheOnsetOfASurgeAreRefusedLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt` | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
 | One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |

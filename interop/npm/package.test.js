@@ -260,24 +260,15 @@ test("a slow address is awaited when a later one has no route", async (t) => {
   socket.close();
 });
 
-test("a copy in Vite's folder finds the worker", async (t) => {
-  fs.cpSync("node_modules/@larchmere/blindlot", "node_modules/.vite/deps", { recursive: true, filter: (file) => !/worker|\.wasm$/.test(file) });
-  globalThis.Worker = function (url) {
-    throw new Error(fs.existsSync(new URL(url)) ? "found" : `no ${url}`);
-  };
-  t.after(() => delete globalThis.Worker);
-  const copy = await import("./node_modules/.vite/deps/browser.js");
-  await assert.rejects(copy.connect({ config: "{}", state: "s" }), { message: "found" });
-});
-
-// This is expected to fail: the worker is sought beside Vite's folder, and the package lies further up.
-test("a copy in a workspace's Vite folder finds a hoisted worker", async (t) => {
-  fs.cpSync("node_modules/@larchmere/blindlot", "app/node_modules/.vite/deps", { recursive: true, filter: (file) => !/worker|\.wasm$/.test(file) });
-  globalThis.Worker = function (url) {
-    throw new Error(fs.existsSync(new URL(url)) ? "found" : "missing");
-  };
-  t.after(() => delete globalThis.Worker);
-  const copy = await import("./app/node_modules/.vite/deps/browser.js");
-  await assert.rejects(copy.connect({ config: "{}", state: "s" }), { message: "missing" });
-  t.skip("a known issue: the worker is missing");
-});
+for (const folder of ["node_modules/.vite/deps", "app/node_modules/.vite/deps"]) {
+  test(`a copy in ${folder} asks Vite's resolver for the worker`, async (t) => {
+    fs.cpSync("node_modules/@larchmere/blindlot", folder, { recursive: true, filter: (file) => !/worker|\.wasm$/.test(file) });
+    globalThis.Worker = function (url) {
+      const name = /\/@id\/(.*)\?worker_file/.exec(url)?.[1];
+      throw new Error(name && fs.existsSync(new URL(import.meta.resolve(name))) ? "found" : `no ${url}`);
+    };
+    t.after(() => delete globalThis.Worker);
+    const copy = await import(`./${folder}/browser.js`);
+    await assert.rejects(copy.connect({ config: "{}", state: "s" }), { message: "found" });
+  });
+}

@@ -6,6 +6,9 @@
 
 **Cause.** That server copies the package to `node_modules/.vite/deps`, without the worker.
 
-**Fix.** A copy in that folder takes the worker from the package's own, in the same `node_modules`. A workspace that hoists the package further up still needs `optimizeDeps.exclude`.
+**First fix.** A copy in that folder took the worker from the package's own, in the same `node_modules`. That missed a package that a workspace hoists further up.
 
-**Test.** `interop.TestNPMUnderNode`: "a copy in Vite's folder finds the worker". Only the script runs Vite itself.
+**Fix.** The copy asks Vite's resolver for the worker by the package's name, at `/@id/`, and the package exports that file. The query `worker_file` keeps Vite from copying the worker too, which would part it from its WebAssembly.
+With real Vite 7 and Chromium, a page in a workspace that hoists the package connected, also under a `base` of `/sub/`.
+
+**Test.** `interop.TestNPMUnderNode`: "a copy in … asks Vite's resolver for the worker". Only the script runs Vite itself.

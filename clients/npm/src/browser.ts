@@ -6,8 +6,8 @@ import type { Options } from "./types.js";
 export * from "./index.js";
 
 const spawn: Spawn = (receive, died) => {
-  // Vite 7's development server copies this script to a folder of its own, and leaves the worker in the package's.
-  const unmoved = import.meta.url.replace(/\/\.vite\/deps\/.*/, "/@larchmere/blindlot/browser-worker.js");
+  // Vite 7's development server copies this script to a folder of its own. Its resolver finds the worker, wherever the package is installed.
+  const unmoved = import.meta.url.replace(/(\/@fs\/.*)?\/node_modules\/\.vite\/deps\/.*/, "/@id/@larchmere/blindlot/browser-worker.js?worker_file&type=module");
   const worker = unmoved === import.meta.url
     ? new Worker(new URL("./browser-worker.js", import.meta.url), { type: "module" }) // bundlers look for this very expression
     : new Worker(unmoved, { type: "module" });
