@@ -167,6 +167,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [known-model-servers](known-model-servers.md): Which model servers a node serves
 - [checked-answers](checked-answers.md): Every finished answer meets its schema
 - [logged-orders](logged-orders.md): Logging every order, and planning both shifts
+- [stranded-phones](stranded-phones.md): What a phone asks before it pays to change regions, and the strandings that stay
 - [logged-chips](logged-chips.md): How a phone checks that a seat's chip is logged
 - [evidence-compared](evidence-compared.md): Our checks of hardware evidence, beside the public verifiers'
 

@@ -25,14 +25,10 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | The relays' old backup | `provision.TheRelaysOldBackupLetsARemovedRelayReachTheOthers` | [The rest of a fix](bugs/old-backup-passes-in-silence.md) |
 | Keys on a failing disk | `account.ADiskThatNeitherWritesNorDeletesBringsBackAWithdrawnKey`, `keys.AnEndedKeyStaysOnAHungDisk` | The rest of [two](bugs/stale-key-set-outlives-a-failed-write.md) [fixes](bugs/hung-disk-keeps-gateway-from-keys.md) |
 | A lost zone strands senders | `scenario.ALostZoneStrandsTheSendersOfASharedClient` | [Proof](senders-seats.md#a-zone-is-lost-under-a-shared-client) |
-| Two regions of three fail | `simulation.AChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer` | [The simulation](phone-simulation.md) |
 | An overdraft meets a dead seat | `simulation.AChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed` | [The simulation](phone-simulation.md) |
-| Two regions' silent issuers | `simulation.AChatRunsOutOfTimeAtTwoRegionsSilentIssuers` | [Choice](bugs/rare-strandings.md) |
-| The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [The rest of a fix](bugs/instant-of-a-pools-death.md) |
-| Dead nodes while the log is down | `scenario.ARegionWithoutNodesThatStaysListedCostsARedrawAtEachReturn` | [The rest of a fix](bugs/live-relays-lure-phones-back.md) |
-| A wait at dead issuers | `scenario.AQuestionAfterEachProbeWaitsAtDeadIssuers` | [The rest of a fix](bugs/spare-token-lures-into-dead-issuers.md) |
-| A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open) |
-| A wrapped clone of the transport | `scenario.AWrappedCloneOfTheTransportMissesANewAuthority` | [No safe way found](bugs/own-transport-misses-new-authority.md) |
+| A kept connection hides that a phone is offline | None. `scenario.APausedRelayIsAwaitedWhileOthersRefuse` is an ordinary test of the case that looks the same | [The rest of a fix](stranded-phones.md#an-offline-phone) |
+| The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [Attempt, and a proof for the first redraw](stranded-phones.md#the-instant-of-a-pools-death) |
+| A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open), and [an attempt](stranded-phones.md#a-cold-start) |
 | A nearly full relay | **None.** See below | [Not traced](relay-tail.md#one-core-in-a-surge) |
 | Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `admit.QuestionsFromTheOnsetOfASurgeAreRefusedLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt` | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
 | One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |
@@ -51,7 +47,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`, `scenario.ARestartOfOverTwoMinutesCostsARedraw` | [Attempt](bugs/short-drain-costs-redraws.md) |
 | A model server outlives its platform | Script `model-server-outlives-platform` | [Not tried](bugs/starting-node-outlives-platform.md) |
 | A launch ends in mid-load | `model.TheLaunchAfterACrashIsEndedInMidLoad` | [Choice](large-seats.md) |
-| An offline call gives up late | `scenario.AMoveStartsAnOfflinePhonesWaitAfresh`, `scenario.AKeptConnectionHidesThatNoNameCanBeLookedUp` | [The rest of a fix](bugs/moved-call-gives-up.md) |
 | Unready gateways after two restarts | `gateway.AStaleLogLeavesAGatewayUnreadyThoughItAnswers`, with a stand-in for the log. None for issuers, which have the same check | Listed as a limit until a second reading found no reason why. No fix was tried |
 | An upgraded monitor's alert | `monitor.AnUpgradedMonitorMissesTheChipsThatItSkipped` | [Three designs, none built](bugs/upgraded-monitor-misses-chips.md) |
 | An idle second pool | `scenario.ASecondPoolOfTheSameModelStaysIdle` | Listed as a limit until a second reading found no reason why. No fix was tried |
@@ -75,6 +70,8 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | No further properties | [A small model that may add them never stops](unread-calls-are-refused.md#objects-that-do-not-mention-further-properties) | `schema.AModelIsShownWhichObjectsItsGrammarCloses` |
 | Patterns that look ahead | [No matcher checks them in bounded time](patterns-that-go-reads.md) | `schema.OnlyZodsStringsThatLookAheadAreRefused` |
 | Texts between tags | [The template writes two values alike](calls-without-guessing.md) | `model.ATextBetweenTagsEndsWhereItsModelMeant` |
+| A phone that goes offline as it changes regions | [It looks like a dead region, and then like a short loss of signal](stranded-phones.md#an-offline-phone) | `scenario.AMoveStartsAnOfflinePhonesWaitAfresh` |
+| A wrapped clone of the transport | [Go's `Clone` keeps nothing that the client could safely use](bugs/own-transport-misses-new-authority.md) | `scenario.AWrappedCloneOfTheTransportMissesANewAuthority` |
 | A restored `Storage` | [It looks like a gateway that lies](bugs/own-storage-can-be-sent-to-issuer.md) | `scenario.ARestoreOfEveryRecordRefillsTheBudget` |
 | A quota that ends while an issuer is down | [That issuer may hold credit](bugs/doubt-was-quota-exceeded.md) | |
 | An issuer's crash | [A crash before the reply looks like one after it](lost-data-that-stays.md#tokens-and-quota). Storing [its own credit](bugs/planned-restart-loses-credit.md) or [a peer's](bugs/crash-loses-peers-credit.md) would let a copy of the disk give it twice | `issuer.ACrashCostsAnAccountItsCredit`, `issuer.ACrashCostsTheBatchOfARequestThatIsUnderWay`, `issuer.ACrashWhileRepliesAreCutOffCostsThePeersCredit`, `issuer.ARepeatIsChargedIfNoPeerHeardAndBothIssuersCrashAtOnce` |

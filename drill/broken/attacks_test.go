@@ -96,7 +96,7 @@ var attackScenes = []scene{
 		name: "forged resumes", fields: attack(workload.ForgedResumes, 4, "") + streamed, targets: 10,
 		builds: []build{{{
 			name: "a node ignores a resume's proof", shows: shows(breaks(check.ResumesObeyed, "")),
-			file: "internal/node/held/held.go", sound: "case a == nil || !a.secret.Made(r):", broken: "case a == nil:",
+			file: "internal/node/held/held.go", sound: "case a == nil || !madeBy(&a.secret, r):", broken: "case a == nil:",
 		}}},
 	},
 	{

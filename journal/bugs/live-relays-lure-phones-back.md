@@ -10,7 +10,6 @@
 
 **A fault of that fix.** The gateway's reply stopped further probes, and yet did not count against `offline`. The simulation found that four times, first with seed 7010427. It counts now.
 
-**What is left.** A gateway that answers beside dead nodes still ends it. That lasts only until the pool closes, or for as long as the log is down.
-A probe names no seat, so it cannot find out more, and a gateway's word on its nodes could be had only by a change to the protocol. `scenario.TestKnownIssueARegionWithoutNodesThatStaysListedCostsARedrawAtEachReturn` shows it.
+A gateway that answered beside dead nodes still ended the loss, until its reply came to [say that the pool is down](../stranded-phones.md).
 
 **Tests.** `scenario.TestRelaysThatOutliveTheirGatewaysLureNoPhoneBack`. The simulation has the fault too, but no rule against a *free* draw in such a region.

@@ -49,4 +49,4 @@ On the real fleet, 26 of 39 failed calls took over 15 s before, and none of 39 a
 
 - A move starts the 3 s afresh, as the first fix above requires, and so does each request that goes silent. The random pause before a visit to the issuers adds up to 2 s. `TestKnownIssueAMoveStartsAnOfflinePhonesWaitAfresh`.
 - If new connections fail in another way, as when no name can be looked up, a kept connection still holds the call for 30 s. Such a failure may be one server's, and the silent relay may only be paused (`TestAPausedRelayIsAwaitedWhileOthersRefuse`).
-  By reading, Windows is in this case too, since its error for no route has another number. `TestKnownIssueAKeptConnectionHidesThatNoNameCanBeLookedUp`.
+  By reading, Windows is in this case too, since its error for no route has another number. A name that cannot be looked up [now counts as no route](../stranded-phones.md#an-offline-phone).

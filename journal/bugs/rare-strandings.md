@@ -20,8 +20,8 @@
 | 5013913 | Our [fix for dead issuers](dead-issuers-everywhere-burn-redraws.md) paid to move even if the seat had itself moved to the token's region | It then stays |
 | 5074548 | With every region lost, a barred chat probed only the first, and missed that the second was back | It probes them all |
 
-**Still open.** With seed 6047876, a chat has no tokens, two regions of three have silent issuers, and one was overloaded just before. Its 30 s end with no answer from the third.
+**One more.** With seed 6047876, a chat has no tokens, two regions of three have silent issuers, and one was overloaded just before. Its 30 s end with no answer from the third.
 A trace shows why. Four requests to silent issuers take 17 s, since each waits twice as long as the last, and the second region then needs as long again.
-Shorter waits, or asking all regions at once, would buy batches twice where issuers are only slow, so we left it. `TestKnownIssueAChatRunsOutOfTimeAtTwoRegionsSilentIssuers` shows it.
+Shorter waits, or asking all regions at once, would buy batches twice where issuers are only slow, so it was [mended another way](../stranded-phones.md#dead-issuers).
 
 **Tests.** `simulation.TestStoriesWithMovedSeatsAndLateProbes` plays the ten, each of which failed without its fix. The last case of `question/testdata/starting.txt` has the lost signal.

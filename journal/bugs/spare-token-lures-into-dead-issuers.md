@@ -8,6 +8,6 @@
 
 **Fix.** A token, and what the call last saw of the wallet, count only for their own region. A draw whose region has changed since it was decided is decided again.
 
-**What is left.** After each probe, one question still waits until it has found those issuers dead. That costs no redraw.
+After each probe, one question still waited until it had found those issuers dead. That was [mended later](../stranded-phones.md#dead-issuers).
 
 **Test.** `scenario.TestAnotherRegionsTokenLuresNoQuestionToDeadIssuers`.

@@ -1,6 +1,7 @@
 package held
 
 import (
+	"crypto/hmac"
 	"slices"
 	"time"
 
@@ -86,6 +87,12 @@ func (e *cancelQueue) dropOldest() {
 
 func (e *cancelQueue) cover(r envelope.Resume, secret envelope.Secret) bool {
 	return e.counts[r.Handle] > 0 && slices.ContainsFunc(e.queue, func(c earlyCancel) bool {
-		return c.Handle == r.Handle && c.Counter > r.Counter && secret.Made(c.Resume)
+		return c.Handle == r.Handle && c.Counter > r.Counter && madeBy(&secret, c.Resume)
 	})
+}
+
+// madeBy reports whether r comes from the holder of the secret.
+func madeBy(secret *envelope.Secret, r envelope.Resume) bool {
+	want := secret.Proof(r)
+	return hmac.Equal(want[:], r.Proof[:])
 }

@@ -104,7 +104,7 @@ func (t *Table[W]) obey(r envelope.Resume, now time.Time) (_ *Answer[W], none W,
 	switch {
 	case a == nil && r.Kind == envelope.KindCancel:
 		return nil, none, t.early.add(r, now)
-	case a == nil || !a.secret.Made(r):
+	case a == nil || !madeBy(&a.secret, r):
 		return nil, none, ErrNotHeld
 	case r.Counter <= a.counter || a.cancelled:
 		return nil, none, ErrOld
@@ -174,7 +174,7 @@ func (a *Answer[W]) has(index uint32) bool {
 func (t *Table[W]) Start(r envelope.Resume, secret envelope.Secret, work W, now time.Time) (_ *Answer[W], _ W, err error) {
 	var none W
 	fromStart := r.Kind == envelope.KindRead && r.Offset == 0 && r.Nonce == envelope.Nonce{}
-	if !fromStart || secret.Handle() != r.Handle || !secret.Made(r) {
+	if !fromStart || secret.Handle() != r.Handle || !madeBy(&secret, r) {
 		return nil, none, errWrongSecret
 	}
 	sealer, err := envelope.NewResponseSealer(envelope.V2, &secret)

@@ -18,6 +18,9 @@ import (
 	"larchmere.example/blindlot/internal/wire/photo"
 )
 
+// noTurn is the Orientation of a picture that is stored as it is to be shown.
+const noTurn photo.Orientation = 0
+
 const (
 	// maxRedrawn bounds the pixels of a photo that the node decodes, at up to 16 bytes each. Phones write up to 50 million by default.
 	maxRedrawn = 64 << 20
@@ -64,7 +67,7 @@ func (e *Engine) redrawPhotos(ctx context.Context, q *node.Question, r *chat.Req
 
 // redraw turns a photo upright. If flat is set, it also gives it an opaque ground. The result may take limit bytes.
 func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int) error {
-	sideways := p.Orientation != photo.Upright
+	sideways := p.Orientation != noTurn
 	switch {
 	case p.Animated && (flat || sideways):
 		return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
@@ -104,7 +107,7 @@ func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int
 	} else {
 		p.Type, err = "image/png", (&png.Encoder{CompressionLevel: png.BestSpeed}).Encode(&out, picture)
 	}
-	p.Data, p.Orientation = out.data, photo.Upright
+	p.Data, p.Orientation = out.data, noTurn
 	return err
 }
 

@@ -45,7 +45,7 @@ type coldStart struct {
 func (s *coldStart) observe(c census, now time.Time) (lasting bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	few := 4*c.serving < c.listed
+	few := c.few()
 	if few {
 		s.few = now
 	}

@@ -18,6 +18,9 @@ const censusLife = time.Second
 // A census counts one pool's seats. All counts but known are of those that the manifest lists.
 type census struct{ known, listed, reached, serving, full int }
 
+// few reports whether under a quarter of the listed seats serve.
+func (c census) few() bool { return 4*c.serving < c.listed }
+
 // A censusCache spares a gateway from reading thousands of links many times a second.
 type censusCache struct {
 	outdated atomic.Bool // a seat, its node or its link has changed

@@ -23,6 +23,7 @@ type pools struct {
 type poolRoom struct {
 	admit.Pool
 	coldStart coldStart
+	down      atomic.Bool // under a quarter of its listed seats serve
 }
 
 func (s *seats) poolOf(seat attest.Seat) *poolRoom { return &s.pools.each[s.region.placeOf(seat)] }
@@ -32,6 +33,7 @@ func (s *seats) judgePools(ledgerFull float64) {
 	least, short, listed, now := float64(hop.LongFull), false, false, time.Now()
 	for place, c := range s.census() {
 		p, full := &s.pools.each[place], max(float64(c.full)/float64(max(c.serving, 1)), ledgerFull)
+		p.down.Store(c.few())
 		if p.coldStart.observe(c, now) {
 			full = hop.LongFull
 		}
@@ -53,11 +55,14 @@ func serveRoom(q *request, _ []byte) error {
 	if !q.loop().ledger.Reachable() {
 		return errNoLedger
 	}
-	var waits [pool.Most]byte
+	var waits, down [pool.Most]byte
 	for place := range waits {
-		waits[place] = byte(q.loop().seats.pools.each[place].Wait())
+		p := &q.loop().seats.pools.each[place]
+		if waits[place] = byte(p.Wait()); p.down.Load() {
+			down[place] = 1
+		}
 	}
-	if q.reply(replies.Room(waits[:])); waits != [pool.Most]byte{} {
+	if q.reply(replies.Room(waits[:], down[:])); waits != [pool.Most]byte{} {
 		q.loop().outcomes.Refused(nodestate.ErrBusy) // It may have been turned away, so the alerts must count it.
 	}
 	return nil

@@ -75,7 +75,7 @@ func linkFault(err error, unsent bool, now time.Time) question.Fault {
 		words += ": " + errno.Error()
 	}
 	f := fault(question.Offline, Offline, veiled{words, err})
-	f.NoRoute = errno == syscall.ENETUNREACH
+	f.NoRoute = errno == syscall.ENETUNREACH || isUnknownName
 	return f
 }
 

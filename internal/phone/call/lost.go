@@ -9,6 +9,8 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/wallet"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/ohttp/encap"
@@ -68,7 +70,8 @@ func (d *Device) lossFor(region, model string) string {
 func (c *Call) mayEnter(now Time, l lot) (may, wait bool) {
 	rs, r, pools := &c.device.regions, &c.route, l.drawable.Pools()
 	to, _ := rs.of(l.root, pools, pools.Index(l.from.Pool().Name))
-	if !c.isLost(to.Name) && (to.Home == r.region.Home || rs.heardSince(c.began, to)) {
+	_, seatIsAllowed := rs.of(l.root, pools, pools.Of(c.seat.number())) // If not, the call has yet to ask in its own region.
+	if !c.isLost(to.Name) && (to.Home == r.region.Home && (seatIsAllowed || len(r.others) == 0) || rs.heardSince(c.began, to)) {
 		r.entering = time.Time{}
 		return true, false
 	}
@@ -78,7 +81,7 @@ func (c *Call) mayEnter(now Time, l lot) (may, wait bool) {
 		}
 		return false, false
 	}
-	if r.entering = cmp.Or(r.entering, now.Steady); now.Steady.Sub(r.entering) >= c.probeLimit() {
+	if r.entering = cmp.Or(r.entering, now.Steady); !c.awaitsProbe(now, r.entering) {
 		r.passedOver, r.entering = append(r.passedOver, to.Name), time.Time{}
 	}
 	return false, true
@@ -146,7 +149,7 @@ func (c *Call) lookElsewhere(now Time) bool {
 	}
 	switch unheard := c.probeOthers(now); {
 	case !c.device.regions.heardSince(d.since, r.others...):
-		return unheard && now.Steady.Sub(d.since) < c.probeLimit()
+		return unheard && c.awaitsProbe(now, d.since)
 	case !d.due.IsZero():
 		c.loseRegion(now)
 	case d.retried == d.misses:
@@ -185,7 +188,7 @@ func (c *Call) weighMiss(now Time) {
 		// Only this call can tell the issuers' failures from those of the app's own sign-in.
 		for waiting := range c.device.regions.awaitingTokens {
 			if waiting.route.region.Home == c.route.region.Home {
-				waiting.route.doubt.atIssuers++
+				waiting.route.doubt.atIssuers += 1 + len(waiting.route.left) // It has little time left for a second region's.
 				waiting.driver.Wake()
 			}
 		}
@@ -211,13 +214,21 @@ func (c *Call) weighMiss(now Time) {
 // A Probe asks to send a request for a view in the background, where it may outlast the call. Report Device.Probed if a view comes.
 type Probe struct {
 	Request *Request
-	Region  string
+	Region  Region
 	Limit   time.Duration
+	model   string
+	routine bool   // no call is waiting for it
 	relay   string // through which to ask a gateway, or empty if the call has left the region, and so must not end its loss
 }
 
-// probeLimit leaves a probe twice the three round trips of a new connection.
-func (c *Call) probeLimit() time.Duration { return max(FarewellLimit, 6*c.driver.Trip()) }
+// probeLimit leaves each of a probe's two requests twice the three round trips of a new connection.
+func (c *Call) probeLimit() time.Duration { return 2 * max(FarewellLimit, 6*c.driver.Trip()) }
+
+// awaitsProbe reports whether probes that began at since may yet be answered. Unless a view has come, they have half of their limit.
+func (c *Call) awaitsProbe(now Time, since time.Time) bool {
+	waited := now.Steady.Sub(since)
+	return waited < c.probeLimit()/2 || waited < c.probeLimit() && c.device.regions.replied.After(since)
+}
 
 func (c *Call) probe(now Time, r Region) {
 	if rs := &c.device.regions; now.Steady.Sub(rs.probed[r.Name]) >= probeGap {
@@ -225,7 +236,7 @@ func (c *Call) probe(now Time, r Region) {
 		if x := c.Aside(now, question.ViewOnly); x != nil {
 			x.Server = c.choose(now, r.ViewSources(), "", c.route.doubt.asked)
 			c.route.doubt.asked = putLast(c.route.doubt.asked, x.Server)
-			p := Probe{Request: x, Region: r.Name, Limit: c.probeLimit()}
+			p := Probe{Request: x, Region: r, Limit: c.probeLimit(), model: c.question.Model, routine: c.seat.draws == 0 && c.misses() == 0}
 			if !slices.Contains(c.route.left, r.Name) {
 				p.relay = c.choose(now, r.Relays, x.Server, nil)
 			}
@@ -235,7 +246,7 @@ func (c *Call) probe(now Time, r Region) {
 }
 
 // Probed takes a probe's reply, by which calls are routed but nothing is drawn.
-// Relays can outlive their region, so for a lost one it returns a request that names no seat. Report its end with Regain.
+// Relays can outlive their region's gateways and nodes, so it returns a request for room, which names no seat. Report its end with Regain.
 // A region whose view has expired, or is behind the device's, is cut off from the log, and could serve no question.
 func (d *Device) Probed(now Time, p Probe, o *Offer) *Request {
 	d.regions.replied = now.Steady
@@ -247,24 +258,36 @@ func (d *Device) Probed(now Time, p Probe, o *Offer) *Request {
 		d.regions.shown = shown.Drawable()
 	}
 	key, err := encap.ParseKeyConfig(shown.Drawable().Manifest().Gateway.Config)
-	if err != nil || p.relay == "" || !slices.ContainsFunc(d.regions.lost, func(l device.Loss) bool { return l.Of(p.Region) }) {
-		put(&d.regions.heard, p.Region, now.Steady)
+	if err != nil || p.relay == "" {
+		put(&d.regions.heard, p.Region.Name, now.Steady)
 		return nil
 	}
+	pools := shown.Drawable().Pools()
+	place := slices.IndexFunc(pools, func(in pool.Pool) bool {
+		at := pools.Index(in.Name)
+		return in.Region == p.Region.Name && slices.Contains(pools.Serving(p.model), at) && shown.Drawable().In(at).MeetsFloor()
+	})
 	return &Request{
-		Need: question.Room, Root: p.Request.Root, Server: p.relay, QUIC: !trustroot.IsWhole(p.relay), Stock: d.routes.isStock(now, p.relay),
+		pool: place, Need: question.Room, Root: p.Request.Root, Server: p.relay, QUIC: !trustroot.IsWhole(p.relay), Stock: d.routes.isStock(now, p.relay),
 		Gateway: key, Mode: encap.Plain, Inner: wholeRequest(asks.RoomRequest()), ReplySize: asks.ReplySize,
 	}
 }
 
-// Regain lets new chats be drawn in a region again, if a gateway has replied there.
-func (d *Device) Regain(now Time, st *device.State, region string, result Result) {
-	if result.Fault == nil || result.refused {
-		put(&d.regions.heard, region, now.Steady)
-		d.regions.replied = now.Steady
-		st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Of(region) })
-		d.regions.lost = slices.Clone(st.Lost) // A call that waits for a silent region makes no Update.
+// Regain lets new chats be drawn in a region again, if a gateway has replied there and reaches the probe's pool. Its issuers may be what failed.
+// So while the wallet has only other regions' tokens, a routine probe ends no loss, and reports that the driver must refill there in the background.
+func (d *Device) Regain(now Time, st *device.State, p Probe, x *Request, result Result) (needsTokens bool) {
+	poolIsDown := x.pool >= 0 && pool.Most+x.pool < len(result.Content) && result.Content[pool.Most+x.pool] == 1
+	if result.Fault != nil && !result.refused || poolIsDown {
+		return false
 	}
+	put(&d.regions.heard, p.Region.Name, now.Steady)
+	d.regions.replied = now.Steady
+	if p.routine && !wallet.Empty(&st.Wallet) && !slices.ContainsFunc(st.Wallet.Tokens, func(t device.Token) bool { return wallet.HomeOf(t) == p.Region.Home }) {
+		return true
+	}
+	st.Lost = slices.DeleteFunc(st.Lost, func(l device.Loss) bool { return l.Of(p.Region.Name) })
+	d.regions.lost = slices.Clone(st.Lost) // A call that waits for a silent region makes no Update.
+	return false
 }
 
 // retryLost probes the lost regions that are due, as a question begins. It forgets a loss that is older than any view

@@ -54,6 +54,10 @@ func (r *run) probe(p call.Probe) {
 			return
 		}
 		result := c.fetchAside(ctx, toGateway, func(context.Context, *call.Offer) {}).do(ctx)
-		_ = c.change(ctx, nil, func(now call.Time, st *device.State) { c.device.Regain(now, st, p.Region, result) }) // or the next probe does it
+		needsTokens, refiller := false, c.refiller(p.Region.Home)
+		_ = c.change(ctx, nil, func(now call.Time, st *device.State) { needsTokens = c.device.Regain(now, st, p, toGateway, result) }) // or the next probe does it
+		if needsTokens && refiller.Manifest() != nil {
+			refiller.Asked(ctx, refiller.Need(ctx))
+		}
 	}))
 }

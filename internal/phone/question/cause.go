@@ -38,7 +38,7 @@ type Fault struct {
 	RetryAfter time.Duration
 	// Reset says that the connection was reset before its handshake: by a relay in a deep overload, or a dead one's balancer.
 	Reset bool
-	// NoRoute says that the phone's system had no route to the server. Unreached says that no issuer replied.
+	// NoRoute says that the phone's system had no route to the server, or no address for it. Unreached says that no issuer replied.
 	NoRoute, Unreached bool
 	// Starting says that a gateway had no bundle and blamed no seat, as in a cold start of the fleet.
 	Starting bool

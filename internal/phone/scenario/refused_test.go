@@ -156,20 +156,22 @@ func TestAPausedRelayIsAwaitedWhileThereIsNoRouteToOthers(t *testing.T) {
 	})
 }
 
-// journal/bugs/moved-call-gives-up.md says why this is left.
-func TestKnownIssueAKeptConnectionHidesThatNoNameCanBeLookedUp(t *testing.T) {
+func TestAKeptConnectionDoesNotHideThatNoNameCanBeLookedUp(t *testing.T) {
 	simulateChats(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
-		took, err := askBesideAKeptConnection(p, time.Minute, errNoName)
-		known.Issue(t, took > 15*time.Second, "it gave up after %v: %v", took, err)
+		if took, err := askBesideAKeptConnection(p, time.Minute, errNoName); blindlot.CodeOf(err) != blindlot.Offline || took > 3500*time.Millisecond {
+			t.Errorf("after %v: %v", took, err)
+		}
 	})
 }
 
-// The second region answers one probe, and then the phone is cut off.
+// The second region answers both requests of one probe, and then the phone is cut off.
 func TestKnownIssueAMoveStartsAnOfflinePhonesWaitAfresh(t *testing.T) {
 	simulateLaterTurn(t, func(t *testing.T, c *conversation, f *fabrictest.Fabric) {
 		var cut atomic.Pointer[time.Time]
+		var probes atomic.Int32
 		c.phone.intercept(func(req *http.Request) (*http.Response, error) {
-			if slices.Contains(f.Machines(1), req.URL.Host) && cut.CompareAndSwap(nil, new(time.Now())) {
+			if slices.Contains(f.Machines(1), req.URL.Host) && probes.Add(1) <= 2 {
+				cut.Store(new(time.Now()))
 				return nil, nil
 			}
 			return nil, errNoRoute

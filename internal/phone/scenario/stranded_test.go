@@ -169,7 +169,7 @@ func TestAnotherRegionsTokenLuresNoQuestionToDeadIssuers(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAQuestionAfterEachProbeWaitsAtDeadIssuers(t *testing.T) {
+func TestNoQuestionWaitsAgainAtDeadIssuers(t *testing.T) {
 	var waits []time.Duration
 	simulateRegions(t, euAndUS, nil, func(_ *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answerIn("eu", "before")
@@ -191,26 +191,14 @@ func TestKnownIssueAQuestionAfterEachProbeWaitsAtDeadIssuers(t *testing.T) {
 			p.answerIn("us", fmt.Sprint(n))
 			waits = append(waits, time.Since(began))
 		}
-	})
-	known.Issue(t, slices.Max(waits) > slices.Min(waits)+2*time.Second, "once the device had moved, its questions took %v", waits)
-}
-
-// journal/bugs/live-relays-lure-phones-back.md says why this is left.
-func TestKnownIssueARegionWithoutNodesThatStaysListedCostsARedrawAtEachReturn(t *testing.T) {
-	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
-		p.answerIn("eu", "before")
-		p.rewire(func() {
-			f.Gateway = func(r fabrictest.Request) error {
-				if int(r.Seat) < euAndUS[0].Seats {
-					return problem.Unavailable // A gateway blames no seat of a pool that is dead.
-				}
-				return nil
-			}
-		})
-		for n := range 6 {
-			p.answerIn("us", fmt.Sprint(n))
-			time.Sleep(20 * time.Second)
+		p.intercept(func(*http.Request) (*http.Response, error) { return nil, nil })
+		for n := range 10 {
+			time.Sleep(12 * time.Second)
+			p.answer(fmt.Sprint("while it returns ", n))
 		}
-		known.Issue(t, p.count(client.Paid) > 1, "it paid %d times in two minutes", p.count(client.Paid))
+		p.answerIn("eu", "after")
 	})
+	if slices.Max(waits) > slices.Min(waits)+time.Second {
+		t.Errorf("once the device had moved, its questions took %v", waits)
+	}
 }

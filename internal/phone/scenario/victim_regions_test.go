@@ -108,7 +108,7 @@ func TestAVictimThatIsPushedIntoAnotherRegionKeepsNearItsShare(t *testing.T) {
 	}
 }
 
-// Each region fails whatever is drawn in it. Only one whose gateways answer can draw the victim back.
+// Each region fails whatever is drawn in it. Only one whose gateways answer can draw the victim there.
 func TestAVictimThatIsPushedBackAndForthPaysForEachMove(t *testing.T) {
 	const questions = 8
 	for name, attack := range map[string]struct {
@@ -116,7 +116,7 @@ func TestAVictimThatIsPushedBackAndForthPaysForEachMove(t *testing.T) {
 		paid int
 	}{
 		"gateways refuse": {func(f *fabrictest.Fabric) { f.Gateway = func(fabrictest.Request) error { return problem.Unavailable } }, 4},
-		"only views work": {func(f *fabrictest.Fabric) { f.Intercept = regionFailures["only views work"] }, 1},
+		"only views work": {func(f *fabrictest.Fabric) { f.Intercept = regionFailures["only views work"] }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {

@@ -75,21 +75,6 @@ func (s *story) drewDead(draws []client.Draw) bool {
 	})
 }
 
-// traps counts the pools that a call has paid to enter, whose relays answer and which cannot. Only asking there shows that.
-func (s *story) traps(draws []client.Draw) int {
-	if s.noExcuses {
-		return 0
-	}
-	entered := map[string]bool{}
-	for _, d := range draws {
-		p := s.poolOf(d.Seat)
-		if d.Kind == client.Paid && p.Name != s.poolOf(draws[0].Seat).Name && s.conditions[p.Region].givesViews() && !s.works(p.Region) {
-			entered[p.Name] = true
-		}
-	}
-	return len(entered)
-}
-
 // firstChoice names the pool that a model's ties belong to.
 func (s *story) firstChoice(model string) string {
 	for _, region := range s.allowed {
@@ -146,8 +131,7 @@ func (s *story) goOn() {
 func (s *story) turn(c *chat, funds int) (_ blindlot.Code, owed bool) {
 	before, began, drawn := *c, s.now(), len(s.draws)
 	isOwed := func(at time.Time) bool {
-		traps := s.traps(s.draws[drawn:])
-		canPay := funds >= (1+traps)*draw.Unit && before.moves+traps < draw.MaxMoves && !s.drewDead(s.draws[drawn:])
+		canPay := funds >= draw.Unit && before.moves < draw.MaxMoves && !s.drewDead(s.draws[drawn:])
 		return s.prospects(&before, at) && canPay || !before.used.IsZero() && s.answers(before.seat, c.model, at)
 	}
 	ctx, cancel := context.WithCancel(blindlot.WithChat(blindlot.WithModel(context.Background(), c.model), c.name))

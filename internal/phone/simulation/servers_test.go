@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -118,6 +119,14 @@ func (f *fleet) gateway(message []byte, region string) []byte {
 		seat = must(replies.ParseSeat(content))
 	case exchange.MessagePath:
 		seat = must(envelope.ParseResume(content)).Seat
+	case exchange.RoomPath:
+		var down [pool.Most]byte
+		for place, p := range f.table.Pools {
+			if p.Region == region && f.conditions[region] == deadNodes {
+				down[place] = 1
+			}
+		}
+		return replies.Room(make([]byte, pool.Most), down[:])
 	default:
 		return exchange.Refusal(problem.NotFound, true)
 	}

@@ -51,7 +51,7 @@ func TestNoPhoneIsStrandedWhileASoundSeatCouldAnswer(t *testing.T) {
 // Each of these stories is one in some 10,000. See journal/bugs/rare-strandings.md.
 func TestStoriesWithMovedSeatsAndLateProbes(t *testing.T) {
 	tokens()
-	rare := []int{3012280, 3019204, 3024815, 3042563, 3058235, 3094160, 3099986, 5009140, 5013913, 5074548, 7010427}
+	rare := []int{3012280, 3019204, 3024815, 3042563, 3058235, 3094160, 3099986, 5009140, 5013913, 5074548, 6047876, 7010427}
 	for _, seed := range slices.Repeat(rare, 5) {
 		if !keepsTheRules(t, seed) {
 			defer t.Fail()
@@ -59,16 +59,18 @@ func TestStoriesWithMovedSeatsAndLateProbes(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAChatRunsOutOfTimeAtTwoRegionsSilentIssuers(t *testing.T) {
-	tokens()
-	fails := slices.ContainsFunc(slices.Repeat([]int{6047876}, 20), func(seed int) bool { return !keepsTheRules(t, seed) })
-	known.Issue(t, fails, "the chat's 30 s end before it is answered in the third region")
-}
-
-func TestKnownIssueAChatSpendsItsOnlyRedrawInAPoolThatCannotAnswer(t *testing.T) { strands(t, 1280) }
-
 func TestKnownIssueAChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed(t *testing.T) {
 	strands(t, 9006862)
+}
+
+// Two regions of three fail behind relays that still answer.
+func TestAChatKeepsItsOnlyRedrawForAPoolThatCanAnswer(t *testing.T) {
+	tokens()
+	for range 40 {
+		if !keepsTheRules(t, 1280) {
+			t.FailNow()
+		}
+	}
 }
 
 // strands plays a story without the rules' excuses, until its draws fall so that a chat is stranded.

@@ -1,7 +1,6 @@
 package fleet_test
 
 import (
-	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
-	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -41,11 +39,7 @@ func TestSeatsProveTheirChipsThroughEnrolmentsAndWithoutTheLog(t *testing.T) {
 	onChips := fleet.Options{Size: topology.Size{Seats: seats, Platforms: seats}, Edit: func(t *topology.Topology) { t.SimulateHardware(evidence.TDX) }}
 	fleet.Run(t, onChips, func(f *fleet.Fleet) {
 		var paid atomic.Int32
-		phone := f.NewPhone(fleet.PhoneOptions{Watcher: &client.Watcher{Draw: func(_ context.Context, d client.Draw) {
-			if d.Kind == client.Paid {
-				paid.Add(1)
-			}
-		}}})
+		phone := f.NewPhone(fleet.PhoneOptions{Watcher: countPaid(&paid)})
 		if records, proof := listed(f, phone); len(records) != 1 || len(proof) == 0 {
 			t.Fatalf("the manifest lists %v, and the proof is %x", records, proof)
 		}

@@ -62,23 +62,16 @@ func (x *Annex) validate() error {
 func (x *Annex) Body(a *Approval) []byte {
 	digest := sha256.Sum256(a.Body())
 	b := cryptobyte.NewBuilder(digest[:])
-	x.addSections(b)
+	x.AddSections(b)
 	return b.BytesOrPanic()
 }
 
-func (x *Annex) addSections(b *cryptobyte.Builder) {
+// AddSections writes the sections, as they are signed and logged.
+func (x *Annex) AddSections(b *cryptobyte.Builder) {
 	codec.AddList(b, slices.Sorted(maps.Keys(x.Sections)), func(b *cryptobyte.Builder, section AnnexSection) {
 		b.AddUint8(uint8(section))
 		codec.AddBlob(b, x.Sections[section])
 	})
-}
-
-// Encode returns the value of ExtensionAnnex.
-func (x *Annex) Encode() []byte {
-	var b cryptobyte.Builder
-	x.addSections(&b)
-	codec.AddList(&b, x.Signatures, func(b *cryptobyte.Builder, s ApprovalSignature) { b.AddBytes(s[:]) })
-	return b.BytesOrPanic()
 }
 
 func (x *Annex) decode(s cryptobyte.String) bool {

@@ -31,9 +31,6 @@ type Function struct {
 	Strict      *bool  `json:"strict,omitzero"`
 }
 
-// IsStrict reports whether the app has asked that each call's arguments meet the parameters.
-func (f *Function) IsStrict() bool { return f.Strict != nil && *f.Strict }
-
 // Check is called for each function that is read.
 func (f *Function) Check() error {
 	if f.Name == "" {

@@ -230,7 +230,7 @@ func TestAnOrientationOutsideEXIFIsKept(t *testing.T) {
 			t.Errorf("%s: got orientation %d and then %d, %v", name, clean.Orientation, again.Orientation, err)
 		}
 	}
-	if clean, err := Clean(withXMP(withXMP(j.Bytes(), strings.Replace(exif, "\x06", "\x01", 1)), xmp)); err != nil || clean.Orientation != Upright {
+	if clean, err := Clean(withXMP(withXMP(j.Bytes(), strings.Replace(exif, "\x06", "\x01", 1)), xmp)); err != nil || clean.Orientation != 0 {
 		t.Errorf("EXIF says that the photo is upright, and it got %d, %v", clean.Orientation, err)
 	}
 	if _, err := Clean(withText("zTXt", "Raw profile type exif\x00\x00", packed(strings.Repeat("0", 33<<20)))); err == nil {

@@ -27,11 +27,8 @@ type Photo struct {
 	Orientation Orientation
 }
 
-// An Orientation says how a picture must be turned or mirrored, by EXIF's values 2 to 8.
+// An Orientation says how a picture must be turned or mirrored, by EXIF's values 2 to 8. It is 0 for one that is upright.
 type Orientation uint8
-
-// Upright is the Orientation of a picture that is stored as it is to be shown.
-const Upright Orientation = 0
 
 // ErrNotPhoto means that the bytes are in none of the formats that Clean rebuilds.
 var ErrNotPhoto = errors.New("it is not a photo")

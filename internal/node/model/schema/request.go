@@ -40,7 +40,7 @@ func Check(r *chat.Request) (Validators, error) {
 		case err != nil:
 		case f.Function == nil:
 			v.Text, err = c.compile(f.Schema)
-		case !f.Function.IsStrict():
+		case !IsStrict(f.Function):
 		case v.Arguments[f.Function.Name] != nil:
 			err = fault("an earlier strict tool has the same name, so a call could mean either")
 		default:
@@ -86,3 +86,6 @@ func ExpressionOf(r *chat.Request) (*Expression, error) {
 		return nil, nil
 	}
 }
+
+// IsStrict reports whether the app has asked that each call's arguments meet the function's parameters.
+func IsStrict(f *chat.Function) bool { return f.Strict != nil && *f.Strict }

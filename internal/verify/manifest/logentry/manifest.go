@@ -78,7 +78,7 @@ func addExtensions(b *cryptobyte.Builder, m *manifest.Manifest) {
 		all[manifest.ExtensionApproval] = encodeApproval(m.Approval)
 	}
 	if m.Approval != nil && m.Approval.Annex != nil {
-		all[manifest.ExtensionAnnex] = m.Approval.Annex.Encode()
+		all[manifest.ExtensionAnnex] = EncodeAnnex(m.Approval.Annex)
 	}
 	if m.StandIn {
 		var key cryptobyte.Builder
@@ -101,4 +101,12 @@ func encodeApproval(a *manifest.Approval) []byte {
 		data = append(data, s[:]...)
 	}
 	return data
+}
+
+// EncodeAnnex returns the value of manifest.ExtensionAnnex.
+func EncodeAnnex(x *manifest.Annex) []byte {
+	var b cryptobyte.Builder
+	x.AddSections(&b)
+	codec.AddList(&b, x.Signatures, func(b *cryptobyte.Builder, s manifest.ApprovalSignature) { b.AddBytes(s[:]) })
+	return b.BytesOrPanic()
 }

@@ -57,12 +57,6 @@ func (s *Secret) Proof(r Resume) [16]byte {
 	return s.tag("proof", r.appendFields(make([]byte, 0, ResumeSize)))
 }
 
-// Made reports whether r comes from the holder of the Secret.
-func (s *Secret) Made(r Resume) bool {
-	want := s.Proof(r)
-	return hmac.Equal(want[:], r.Proof[:])
-}
-
 // A Resume starts every message that a phone sends about a question, the first
 // included. A gateway can read it, and can neither alter nor forge it.
 type Resume struct {

@@ -27,6 +27,7 @@ const (
 	// LogSizePath asks how much of the log the gateway has seen.
 	LogSizePath = "/v2/log-size"
 	// RoomPath asks which pools have room for a new question. The reply has a byte for each: the seconds to stay away, or 0.
+	// Then it has another for each, which is 1 if the gateway reaches under a quarter of the pool's seats.
 	RoomPath = "/v2/room"
 )
 

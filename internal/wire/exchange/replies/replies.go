@@ -4,6 +4,7 @@ package replies
 import (
 	"encoding/binary"
 	"net/http"
+	"slices"
 
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -25,8 +26,8 @@ func LogSize(size uint64) []byte {
 }
 
 // Room returns the whole reply to exchange.RoomRequest.
-func Room(waits []byte) []byte {
-	return exchange.Reply(http.StatusOK, "application/octet-stream", false, waits)
+func Room(waits, down []byte) []byte {
+	return exchange.Reply(http.StatusOK, "application/octet-stream", false, slices.Concat(waits, down))
 }
 
 // Part returns the whole reply to a part that its node has stored.
