@@ -104,6 +104,10 @@ An earlier run had an answer 24.5 s late, and the ledger was not the cause. Trac
 | Four tests of the controller, and the e2e test of a shard of five, looked at the next token epoch | They look at the one in use | None is mapped ahead |
 
 `e2e.TestEveryReleasesFoldersOpenWhole` now waits for life 1 before it spends, so stored spends must also survive that founding.
+Without the wait it failed with `ledger-unavailable`. The replicas' logs show why: they seal about 3 s after `up` starts, just as the test's rollout ends, and its spends are not repeated.
+
+Such a spend also loses its token, since one replica keeps its yes. In three planned stops of a quorum under load, all 24 spends that were under way did. The phone uses another.
+A replica could first say for 0.6 s that it does not vote, and go on voting, so that spenders stop sending. That lengthens every stop, and was not built. `ledger.TestKnownIssueAPlannedStop…` shows the loss.
 
 A second reader of these changes restored three things:
 
