@@ -70,6 +70,8 @@ type fleet struct {
 	young bool
 	// breaks is how many stand-in keys the first day has had.
 	breaks atomic.Uint32
+	// broken has the shards, of 0 and 1, that lost their spends in the last of those.
+	broken []uint16
 }
 
 func simulate(t *testing.T, test func(f *fleet, quota int)) {
@@ -143,7 +145,12 @@ func (f *fleet) latest() *manifest.Manifest {
 	amend.SetKeyPlan(m, plan)
 	if n := f.breaks.Load(); n > 0 {
 		m.StandIn = time.Since(f.began) < rotation
-		lives.Set(m, lives.Record{Breaks: []lives.Breaks{{Day: uint32(f.began.Unix() / 86400), Count: uint8(n)}}})
+		record := lives.Record{Breaks: []lives.Breaks{{Day: uint32(f.began.Unix() / 86400), Count: uint8(n)}}}
+		for _, shard := range f.broken {
+			record.Put(lives.Life{Shard: shard, Number: 2, Origin: lives.Broken, First: epoch, Last: epoch})
+		}
+		lives.Set(m, record)
+		m.Ledger = append(m.Ledger, manifest.LedgerEpoch{Kind: manifest.Tokens, Number: epoch - 1, Shards: []uint16{0, 1}})
 	}
 	f.manifests.Store([2]uint32{today, epoch}, m)
 	return m

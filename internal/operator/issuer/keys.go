@@ -6,6 +6,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 )
@@ -29,12 +30,27 @@ func (s *server) jobsFor(m *manifest.Manifest, runs []token.Run) (jobs []job, er
 		if key, name, err = s.find(listed, run.Key); err != nil {
 			break
 		}
+		if lostEverywhere(m, name.Epoch) {
+			err = problem.New(problem.StaleKey, "every shard has lost the spends of epoch %d", name.Epoch)
+			break
+		}
 		jobs = append(jobs, job{key, name.Epoch, 1 + slices.Index(coming, manifest.ComingKey(name)), run.Blinded})
 	}
 	if len(jobs) == 0 {
 		return nil, err
 	}
 	return jobs, nil
+}
+
+// lostEverywhere reports whether an earlier key's tokens can be spent at no shard, since each has had a break.
+// A phone of 3c689641 asks under such a key for up to an hour, and would use up its account's quota for no answer.
+func lostEverywhere(m *manifest.Manifest, epoch uint32) bool {
+	e, open := m.LedgerEpoch(manifest.Tokens, epoch)
+	if !open || len(e.Shards) == 0 || epoch >= m.Token.Epoch {
+		return false
+	}
+	record := lives.In(m)
+	return !slices.ContainsFunc(e.Shards, func(shard uint16) bool { return record.Of(m, shard).First <= epoch })
 }
 
 // find returns the key that a request names: the one in use, a coming one, or the one

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 // twoShards is a ledger of which one shard can be stopped.
@@ -107,4 +109,25 @@ func TestBreaksCostAnAccountNoQuestionAndGiveItOnlyTwoBatchesEach(t *testing.T) 
 			f.t.Error("the next day's quota is raised too")
 		}
 	})
+}
+
+// A phone of 3c689641 goes on with the promised key, and uses up four tokens for each question that they fail.
+func TestNoQuotaIsSpentOnAKeyThatEveryShardHasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		broken []uint16
+		want   error
+	}{"one shard of two": {[]uint16{1}, nil}, "both shards": {[]uint16{0, 1}, problem.StaleKey}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t, 256)
+			promised := f.latest().Token.Epoch
+			f.broken = c.broken
+			f.breaks.Add(1)
+			for epoch, want := range map[uint32]error{promised: c.want, promised + 1: nil} {
+				request := must(token.NewRequest(dailyKeys()[epoch].Public(), 8))
+				if _, err := f.issuers[0].resolveNow(must(issuing.ParseRuns(request.Body(), true))); !errors.Is(err, want) {
+					t.Errorf("%s, epoch %d: got %v, want %v", name, epoch, err, want)
+				}
+			}
+		})
+	}
 }
