@@ -112,6 +112,31 @@ They also recorded what clients sent and got back under random faults, on one ma
 
 Random faults found few of the bugs. These runs had no hostile server, so they say nothing of steering.
 
+### After the ledger got lives
+
+A model that wrote none of the change ran the same scripts on real processes, on four shared cores. They gained faults of whole shards, unnamed chats, and phones of `3c689641`.
+
+| Run | Calls | Faults | Result |
+|---|---|---|---|
+| Two shards, with old phones | 6,473 | A cut, a stop and a pause of up to 7 s, two breaks, a stop of 45 s | No new phone failed. They waited up to 5.3 s after a break, and 13.1 s beside the stopped shard. 65 calls of old phones failed |
+| Rollouts and short keys, with old phones | 12,903 | 87 at random, three at once, and no break | No rule was broken. 5 answers broke beside a fault of a node or platform |
+| Four pools in two regions | 9,454 | 51 at random | 22 answers broke beside a fault of a node or platform. One rule had to change, below |
+| One shard, with old phones | 3,888 | Three breaks on empty disks, beside faults of other servers | No new phone failed, and they waited up to 5.4 s. All 254 calls of old phones after the first break failed, 75 as `steering-suspected` |
+| The same on old disks, after the fix below | 4,281 | The same | No new phone failed. **Five waited 11 to 13.4 s**, while an issuer was paused |
+
+No token was accepted twice, among them 535 that were sent again after a break. There was no wrong answer, fork or lost entry.
+
+"A later turn starts at its chat's seat" failed five times, each when another unnamed chat had moved the sender. It now covers named chats only. Every unnamed request must go to the seat that its sender drew last, and a sender may have one free draw and two moves.
+
+**Old phones burnt their quota.** Beside a stand-in they stay with the dead key. Each question used up four tokens, and issuers sold more: 68 to one phone in 80 s. Issuers now refuse an earlier key that every shard has lost, and no phone then used over 11.
+The price is that those questions fail at their deadline. If only some shards broke, old phones still use more tokens, 1.8 a call with one of two.
+
+**A silent issuer holds a visit.** The five late calls came from two phones with no token. By the code, a visit lasts until every issuer has failed, so refusals from the sound ones leave the phone waiting for the paused one.
+One visit began before the break. The other began just after it, and may have met the new refusal. This is open. Ending a visit at `stale-key`, and asking again after `ledger-unavailable`, were not tried.
+
+**Receipts gave nobody too much.** Accounts sent each batch to three issuers that were cut off from each other, while ledger replicas paused, stopped and crashed. None of 1,672 got over its quota of 96, of which 475 met replicas of both releases in life 0.
+A false refund needs every claimant of a receipt to be refused, and then every reader of its seal, although all readers share one owner. But copies that arrive together are each charged, which left accounts as few as 32 tokens. Sent in turn, they left at least 84.
+
 ## The fourth check
 
 It ran on `e9eb890`, after approvals, chats that keep their seat, resuming, QUIC, random keys, a new controller and confinement. It brought the judge and `hosts-chats.json`,
