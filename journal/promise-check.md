@@ -123,8 +123,9 @@ A model that wrote none of the change ran the same scripts on real processes, on
 | Four pools in two regions | 9,454 | 51 at random | 22 answers broke beside a fault of a node or platform. One rule had to change, below |
 | One shard, with old phones | 3,888 | Three breaks on empty disks, beside faults of other servers | No new phone failed, and they waited up to 5.4 s. All 254 calls of old phones after the first break failed, 75 as `steering-suspected` |
 | The same on old disks, after the fix below | 4,281 | The same | No new phone failed. **Five waited 11 to 13.4 s**, while an issuer was paused |
+| Two shards and a rollout, on `4d8680fd` | 4,986 | 39, with two breaks | 5 answers broke with `seat-unavailable`, and 28 calls of old phones failed. **One new phone waited 10.9 s** |
 
-No token was accepted twice, among them 535 that were sent again after a break. There was no wrong answer, fork or lost entry.
+No token was accepted twice, in 667 tries after a break either. There was no wrong answer, fork or lost entry.
 
 "A later turn starts at its chat's seat" failed five times, each when another unnamed chat had moved the sender. It now covers named chats only. Every unnamed request must go to the seat that its sender drew last, and a sender may have one free draw and two moves.
 
@@ -133,6 +134,10 @@ The price is that those questions fail at their deadline. If only some shards br
 
 **A silent issuer holds a visit.** The five late calls came from two phones with no token. By the code, a visit lasts until every issuer has failed, so refusals from the sound ones leave the phone waiting for the paused one.
 One visit began before the break. The other began just after it, and may have met the new refusal. This is open. Ending a visit at `stale-key`, and asking again after `ledger-unavailable`, were not tried.
+
+**Two more waits are open.** The last run's late phone sent the dead key's token three times in half a second, then paused twice for 5 s, and was answered 14 s after the shard's return. The cause of those pauses was not traced.
+And `TestAShardThatStaysStoppedCostsTwentySeconds` failed 8 of 16 runs on `4d8680fd`, and 3 of 12 without the issuers' fix, by up to 2.5 s. In four traces the key changed after 13 s, and waiting phones were answered by 18.2 s.
+Each overrun was a new question that took 2 to 3 s with one attempt, which fits the random pauses of a phone with no reserve.
 
 **Receipts gave nobody too much.** Accounts sent each batch to three issuers that were cut off from each other, while ledger replicas paused, stopped and crashed. None of 1,672 got over its quota of 96, of which 475 met replicas of both releases in life 0.
 A false refund needs every claimant of a receipt to be refused, and then every reader of its seal, although all readers share one owner. But copies that arrive together are each charged, which left accounts as few as 32 tokens. Sent in turn, they left at least 84.
