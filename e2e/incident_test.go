@@ -182,6 +182,11 @@ func TestIncidentIssuersRestartWhileTheIdentityProviderIsDown(t *testing.T) {
 	for _, issuer := range f.processes(mtls.Issuer) {
 		phones.wantAllRight("with "+issuer.Name+" restarted", func() { f.crashNode(issuer.Name); oneRound() })
 	}
+
+	// Only its peer can now give this issuer the provider's keys.
+	ok(t, os.Remove(filepath.Join(f.Data(must(top.Machine("issuer-1"))), "provider-keys")))
+	f.crashNode("issuer-1")
+	eventually(t, func() error { _, err := f.admin("issuer-1", "/readyz"); return err })
 }
 
 func TestIncidentMeasuredFilesAreLinkedAndTouched(t *testing.T) {

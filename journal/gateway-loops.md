@@ -91,8 +91,24 @@ A relay gets four tries at each gateway. That remainder is open.
 The script `upload-shows-a-dead-seat` times a ping behind each upload, with the whole fleet on two cores. There the bias has the other sign. In two runs of 2,000 pairs, the part that went nowhere was slower 46.9 and 45.1% of the time, against 49.7% in the control.
 Only the second run exceeded the script's limit of three standard errors. An earlier form, without pairs, gave 45.8% and a control of 52.2%.
 
+We then guessed that the bias came from the zeros, which stay in the processor's cache. `experiments/leaks/real-padding.patch` writes the upload's own sealed bytes to the other node instead.
+With 800 pairs, one run each and two cores a fleet on a busy machine, the part that went nowhere was slower 42.6% of the time with zeros, and 42.1% with the patch. The standard error is 1.8%, and no control was run. The medians differed by 0.7 and 0.9 ms, of about 8.
+So the guess was wrong, and the patch was not kept. The next suspect is that a node stores a real part and skips padding, which the gateway feels through shared cores or through the link's credit. That has not been tested.
+
 The second leaves out the farthest twentieth, or one slow node would delay the fleet, and seats over 10 ms away.
 `gateway.TestKnownIssueAFirstOutputShowsASeatThatIsFarBeyondTheOthers` shows that.
+
+`experiments/leaks/wait-for-the-farthest.patch` leaves no seat out. On the simulated clock, with three seats beside the gateway and one far away, first outputs took, in ms:
+
+| The far seat's round trip | Near seats, and the far one | With the patch |
+|---|---|---|
+| 8.2 | 9, 9 | 9, 9 |
+| 12.2 | 0, 13 | 13, 13 |
+| 40.2 | 0, 41 | 41, 41 |
+
+It hides the seat, and hands any one node the delay of every first output at its gateways, since a node chooses when it answers a ping. So it was not kept. A far seat's first output cannot come before its round trip, which leaves three choices: all wait as long, that seat shows, or it does not serve.
+The third, refusing seats over 10 ms away, was not built. A gateway would then count a sound seat as down whenever its route or its load adds 10 ms to eight pings, and each question there would pay a redraw. Fleets with such sites, which work today, would stop.
+It would be safe as a rule of the controller, which takes a seat out by a drain, once gateways report their round trips.
 
 ## Uploads
 

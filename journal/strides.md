@@ -105,6 +105,13 @@ Two tests held the old delays, one of them the very step that a relay saw. They 
 **Why no margin hides every delay.** A gateway can send a relay only chunks that the node has sealed. If it holds each for a time w, a node that pauses for longer than w leaves it nothing to send for that node's answers, while it has for the others.
 To stop the others too would let one slow node stall the fleet, and to hold whole answers would end streaming. Filler from the gateway would hide the gap, but released phones refuse it. So this is a proof only for today's format of an answer.
 
+Two ways to make filler that released phones accept were worked out on paper, and fail:
+
+- **Empty chunks of the outer layer.** A relay reads each chunk's length, so it would tell them from real ones.
+- **Real bytes, spread thin.** Binary HTTP lets a length take eight bytes, so one byte of content can fill nine. But the gateway must then have held those bytes back, and the phone cannot open a node's chunk until its last byte has come. That is a margin of a whole stride under another name, and a pause of over about eight strides still shows.
+
+So it takes a new format, in which a phone asks for filler. Even then, the chunks that a node owes after a pause must leave at the usual size and pace, so the rest of each answer stays late by that pause, or every chunk needs room to spare.
+
 Two things were overlooked at first:
 
 - The margin could stretch the silence before a first heartbeat to 310 ms. No wait now goes beyond 300 ms of silence.

@@ -37,10 +37,12 @@ var mediaTypes = [...]struct{ request, response string }{
 
 // ModeOf returns the mode that a request's media type names.
 func ModeOf(requestType string) (Mode, bool) {
-	if requestType == Chunked.RequestType() {
-		return Chunked, true
+	for m := range mediaTypes {
+		if mediaTypes[m].request == requestType {
+			return Mode(m), true
+		}
 	}
-	return Plain, requestType == Plain.RequestType()
+	return 0, false
 }
 
 // RequestType returns the media type of a request.
