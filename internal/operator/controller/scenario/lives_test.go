@@ -25,6 +25,9 @@ type crowd struct {
 	// late has when each answer came that took over slow.
 	late []time.Time
 	slow time.Duration
+	// visit, unless it is zero, is how long one answer of each phone may take without counting as late, and visited has the phones that have had theirs.
+	visit   time.Duration
+	visited map[*fleet.Phone]bool
 	// waiting has when each phone asked that has no answer yet.
 	waiting map[*fleet.Phone]time.Time
 	stop    func()
@@ -50,7 +53,12 @@ func newCrowdOf(f *fleet.Fleet, model string, slow time.Duration) *crowd {
 					f.T.Errorf("%s, from %s for %v: %v", phone.Name, began.Format(time.TimeOnly), time.Since(began), err)
 				}
 				c.mu.Lock()
-				if delete(c.waiting, phone); time.Since(began) > slow {
+				delete(c.waiting, phone)
+				switch took := time.Since(began); {
+				case took <= slow:
+				case took <= c.visit && !c.visited[phone]:
+					c.visited[phone] = true
+				default:
 					c.late = append(c.late, time.Now())
 				}
 				c.mu.Unlock()
@@ -58,6 +66,13 @@ func newCrowdOf(f *fleet.Fleet, model string, slow time.Duration) *crowd {
 		})
 	}
 	return c
+}
+
+// excuseVisits allows each phone, from now on, one answer that takes up to d.
+func (c *crowd) excuseVisits(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.visit, c.visited = d, map[*fleet.Phone]bool{}
 }
 
 // wantWellWithin lets time pass, and fails if an answer is still late after limit.
@@ -156,7 +171,13 @@ func TestAShardThatStaysStoppedCostsTwentySeconds(t *testing.T) {
 		users, stopped := newCrowd(f), replicasOf(f, "0")[:2]
 		defer users.stop()
 		each(stopped, (*fleet.Machine).PowerOff)
-		users.wantWellWithin(20 * time.Second)
+		// A phone whose tokens were on the sound shard learns of the new key only with its next view. It has no reserve yet, so it
+		// then visits an issuer, however late that is. The key must have changed by 15 s, and no other answer may be late after 20.
+		time.Sleep(15 * time.Second)
+		wantKeys(f, 2, 1)
+		users.excuseVisits(issuerVisit)
+		users.wantWellWithin(5 * time.Second)
+		users.excuseVisits(0)
 		// Its return is a break, which costs nothing more.
 		each(stopped, (*fleet.Machine).Start)
 		users.wantWellWithin(0)
