@@ -21,9 +21,6 @@ MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 # The race detector needs a C compiler, which a machine with only Go lacks.
 RACE = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
-# These packages are tested one at a time, since their servers give up on a peer that waits too long for a processor.
-ALONE = internal/operator/log internal/operator/ledger internal/audit/witness internal/phone/transport
-
 # These packages compute for minutes on a simulated clock, so they give way to the tests that run in real time.
 SIMULATED = internal/phone/scenario internal/operator/log/consensus internal/phone/draw internal/phone/simulation internal/operator/ledger/sim internal/operator/ledger/scenario \
 	internal/server/scenario/broken internal/server/scenario/gateway internal/server/scenario/path internal/testkit/fleet internal/operator/controller/scenario
@@ -37,8 +34,8 @@ DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules h
 FUZZTIME ?= 1m
 FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
-.PHONY: build node demo demo-model model test lint unit unit-shared unit-simulated unit-product unit-planner unit-drill unit-experiments
-.PHONY: check simulate unit-alone unit-alone-log unit-alone-rest
+.PHONY: build node demo demo-model model test lint unit unit-simulated unit-product unit-planner unit-drill unit-experiments
+.PHONY: check simulate
 .PHONY: vllm e2e-vllm e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
 
 build: node
@@ -72,7 +69,7 @@ model:
 	go run ./scripts/demo --fetch
 
 # The quick gate. It leaves out the race detector, the packages that take a minute or more even with -short, and most of the simulation.
-SLOW = e2e $(ALONE) $(SIMULATED) internal/operator/controller/plan internal/testkit/world internal/deploy/provision deploy mobile
+SLOW = e2e internal/operator/log internal/operator/ledger internal/audit/witness $(SIMULATED) internal/operator/controller/plan internal/testkit/world internal/deploy/provision deploy mobile
 check: lint
 	go test -short -p 8 $$(go list ./... | grep -v -e /e2e/ $(SLOW:%=-e blindlot/%$$))
 	go test ./internal/testkit/fleet -run 'AZonesServers|APowerLoss|IsRestored|EachRegion'
@@ -117,16 +114,13 @@ cross:
 	GOOS=darwin GOARCH=arm64 go vet ./...
 	cd drill && GOOS=darwin GOARCH=arm64 go vet ./...
 
-unit: unit-shared
-	$(MAKE) unit-alone
-
-unit-shared: unit-simulated unit-product unit-planner unit-drill unit-experiments
+unit: unit-simulated unit-product unit-planner unit-drill unit-experiments
 
 unit-simulated:
 	nice -n 19 go test $(RACE) -timeout 60m $(SIMULATED:%=./%)
 
 unit-product:
-	go test $(RACE) -p 6 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /controller/plan $(ALONE:%=-e /%$$) $(SIMULATED:%=-e /%$$))
+	go test $(RACE) -p 6 -timeout 30m $$(go list ./... | grep -v -e /e2e -e /controller/plan $(SIMULATED:%=-e /%$$))
 
 # The planner has no goroutines, and the race detector makes its simulations over ten times as slow.
 unit-planner:
@@ -137,13 +131,6 @@ unit-drill:
 
 unit-experiments:
 	cd experiments && go test -p 2 ./...
-
-# CI gives each half cores of its own.
-unit-alone: PACKAGES = $(ALONE)
-unit-alone-log: PACKAGES = $(filter %/log,$(ALONE))
-unit-alone-rest: PACKAGES = $(filter-out %/log,$(ALONE))
-unit-alone unit-alone-log unit-alone-rest:
-	go test $(RACE) -p 1 -timeout 30m $(PACKAGES:%=./%)
 
 # Two tests take minutes and little CPU, so CI runs them apart from the rest, beside other work.
 e2e-quick: PART = -skip 'TestFourHundredDays|TestADayWithoutTheLog'

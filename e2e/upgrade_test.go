@@ -31,8 +31,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// Only the last release's servers run beside today's. The earlier ones lend their phones and their nodes.
-const firstRelease, secondRelease, thirdRelease, fourthRelease, lastRelease = "65151fa", "04e153e", "68e117b", "dd575e06", "3c689641"
+// Only the last release's servers run beside today's. The earlier ones lend their phones, and a node that must be refused.
+const firstRelease, thirdRelease, fourthRelease, lastRelease = "65151fa", "68e117b", "dd575e06", "3c689641"
 
 // An overview is part of what "status --json" prints.
 type overview struct {
@@ -247,21 +247,19 @@ func TestAnUpgradeUnderLoadLosesNoTokenAndThenTrustsNoDisk(t *testing.T) {
 	f.phone().ask()
 }
 
-// A fleet may still run a node that is older than its servers. Today's serve the last two releases', and say why they refuse older ones.
+// A fleet may still run a node that is older than its servers. Today's serve the last release's, and say why they refuse older ones.
 func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds four releases")
+		t.Skip("builds three releases")
 	}
 	t.Parallel()
 	for _, c := range []struct {
-		commit       string
-		model        bool
-		log, refusal string
+		commit         string
+		model, refused bool
 	}{
-		{firstRelease, false, "up.txt", "takes only envelopes of version 1: roll out a newer one"},
-		{secondRelease, true, "logs/platform-1.log", "too old to front a model server: roll out a newer one"},
-		{fourthRelease, true, "", ""},
-		{lastRelease, true, "", ""},
+		{firstRelease, false, true},
+		{fourthRelease, true, true},
+		{lastRelease, true, false},
 	} {
 		t.Run(c.commit, func(t *testing.T) {
 			takeTurn(t)
@@ -269,7 +267,7 @@ func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 			if c.model {
 				args = append(args, "--node-config", configOf(t, standIn(t)))
 			}
-			if c.refusal == "" {
+			if !c.refused {
 				f.start(args...)
 				if got := succeed(t, f.phone().args("q")...); got != "Echo: q" {
 					t.Errorf("got %q", got)
@@ -278,8 +276,8 @@ func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 			}
 			spawn(t, command(context.Background(), append([]string{"up", "--dir", f.dir}, args...)...), f.Path("up.txt"))
 			eventually(t, func() error {
-				said, _ := os.ReadFile(f.Path(c.log))
-				return unless(strings.Contains(string(said), c.refusal), "%s says %s", c.log, said)
+				said, _ := os.ReadFile(f.Path("up.txt"))
+				return unless(strings.Contains(string(said), "too old for this platform: roll out a node of release 3c689641 or later"), "it says %s", said)
 			})
 		})
 	}

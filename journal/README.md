@@ -210,6 +210,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [false-priorities](false-priorities.md): False priorities
 - [cold-start-redraws](cold-start-redraws.md): Redraws in a cold start
 - [quick-ci](quick-ci.md): CI in 17 minutes
+- [tests-off-real-time](tests-off-real-time.md): Moving four packages' tests onto the simulated clock
 - [test-bed](test-bed.md): One test bed, with the real servers
 - [promise-check](promise-check.md): Checking every promise on the final code
 - [replaced-workloads](replaced-workloads.md): Two failed workloads, and whether they were wrong

@@ -60,7 +60,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A full node, a changed sender, a pool with many dead seats | A blind draw cannot avoid a slow node, and a free or further redraw would let servers steer. A sender under a new key sends what a stranger with a right guess does | |
 | Rare codings of photos and recordings | [Each would need a reader of its own in the phone](cleaning-inside.md), or a mended decoder in Go | `photo.AKeptPartThatIsNotUnderstoodIsRefused`, `photo.AnMP3InFreeFormatIsRefused`, `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` |
 | Forged parts or cancels | [A node cannot tell them from true ones before their questions come](full-memories.md#what-stays) | `gateway.UnpaidPartsMakeRoomForNewOnes` |
-| A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, script `zone-cut-without-log` |
+| A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, `scenario.QuestionsFailWhileAZoneIsCutOffWithThreeWitnesses` |
 | Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |
 | A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken`, `model.ACrashEndsQuestionsBesideAHeavyPhoto` |
 | A file that is handed over as text | [It has the same bytes as a typed text](bugs/svg-passes-as-text.md#files-have-calls-of-their-own) | |
@@ -83,7 +83,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A release that writes garbage, slow questions | Only its author knows a right answer, and [a slowed server looks sick](bugs/test-ends-an-answer.md) | |
 | `touch` | [It looks like a write that was undone](bugs/touch-hides-a-mapped-write.md) | |
 | One model server with no room for a second | Its answers must finish first, or break | |
-| A restart while one of three is dead | [It looks like a return on an old disk](bugs/restart-while-one-is-dead.md) | `sim.ARestartWhileOneReplicaIsDeadStopsTheShard`, script `log-restart-with-one-down` |
+| A restart while one of three is dead | [It looks like a return on an old disk](bugs/restart-while-one-is-dead.md) | `sim.ARestartWhileOneReplicaIsDeadStopsTheShard`, `scenario.ARestartBesideADeadReplicaStopsTheLog` |
 | Dead seats that one gateway claims to reach | [It may be the only one that is not cut off](bugs/deaf-leader-closes-sound-region.md) | |
 | Two restarts without witnesses | [They look like two old disks](fresh-checkpoints.md) | `log.TwoRestartsWithoutWitnessesLeaveASoundLogUnready` |
 | A void in a key's first hour | Phones refuse a short-lived key, which could mark them | |
@@ -95,7 +95,7 @@ A first reading took the stall's own 2 s for a lasting loss. The test that was w
 | A withdrawal that an issuer's disk missed | [Nobody who knows of it answers](bugs/stale-key-set-outlives-a-failed-write.md) | `account.TestTheStoredSetServesUntilAPeerShowsANewerOne` |
 | Ended keys on a hung disk | [The disk takes no write](bugs/hung-disk-keeps-gateway-from-keys.md) | `keys.AnEndedKeyStaysOnAHungDisk` |
 | `--fleet-down` | There is nothing to compare with | |
-| Earlier releases | Their programs are out of our hands. For heartbeats there is [a proof](bugs/heartbeats-show-the-release.md) | `issuer.APhoneThatNamesNoReserveGetsNoneAfterAFullDay`, `gateway.ARelayTellsAnOldNodeByItsHeartbeats` |
+| Earlier releases | Their programs are out of our hands | `issuer.APhoneThatNamesNoReserveGetsNoneAfterAFullDay` |
 | Users who count as one sender | [Each further cache key would buy a draw](who-gets-the-secret.md), and a forged subject looks like a true one | |
 | A question that waited for tokens | [It cannot leave sooner](bugs/timing-ties-an-account.md) | `scenario.AQuestionThatWaitedForTokensFollowsThem` |
 

@@ -51,6 +51,17 @@ So the three worst pairs were played once more, with twelve devices each, the sa
 | Job, cut answers | 1.44 | 1.21 to 1.57 | 10,797 |
 | Job, only bad seats answer | 1.58 | 1.46 to 1.68 | 10,798 |
 
+Playing only the failures again cannot pass them by itself. So a second reader fixed sizes and a rule beforehand, and played four pairs once, with `-sender-seed 1`, before the fixes below. A pair passes if its share and twice its standard error are within the limit, and the test now judges so.
+
+| Pair | Devices | Share | Its devices | Limit | Verdict |
+|---|---|---|---|---|---|
+| Job, only bad seats answer | 12 | 1.56 ± 0.06 | 1.42 to 1.75 | 1.7 | Within |
+| Job, cut answers | 8 | 1.56 ± 0.13 | 1.21 to 1.78 | 1.7 | Within, narrowly |
+| Window, only bad seats answer | 8 | 1.18 ± 0.02 | 1.15 to 1.22 | 1.25 | Within |
+| "Hi", only bad seats answer | 30 | 1.22 ± 0.05 | 1.01 to 1.56 | 1.25 | **Not shown.** That needs about 120 devices, or an hour of CPU |
+
+Four of these 20 devices of the job's are over 1.7 by themselves, so the first failures fit chance. Taking the luck off also hides a draw that is not uniform. Only the count of bad draws shows that, and 1,027 of 10,020 were bad here, where a tenth is due.
+
 **The drill** ran `unnamed-chats.json` once at `small`, on four cores that other work kept 99% busy. Of 16,663 questions none failed, and no promise was broken. Both rows of waits failed, with the generator 3 s late, so they have yet to be measured.
 
 ## What went wrong, and what was decided on the way

@@ -39,7 +39,7 @@ It has four tokens. With a shard down, each try is an even chance, and a new key
 Behind one proxy, 150 of 157 failures in an outage of the ledger said `steering-suspected`. Believing a gateway's `ledger-unavailable` would end that, and would let any gateway steer unnoticed. So the word still counts for nothing after a draw.
 Instead a device that has cause asks before it draws, as it does in a shortage of nodes, and fails there.
 
-- The first draft added a field by which a gateway said that no shard votes. It was never sent: relays refuse questions themselves when every gateway lacks the ledger. Their 503 is the signal now.
+- The first draft added a field by which a gateway said that no shard votes. It was never sent: relays refuse questions themselves when every gateway lacks the ledger. Their 503 is a signal now, and so is [a gateway's own word](bugs/outage-called-steering.md).
 - Holding a wary device at any failure of that request kept a hostile relay from ever raising the alarm, and three tests of it failed. It now goes on to draw unless the failure is that 503.
 - Questions that already held a seat still counted, and since unnamed chats keep a seat for a day, that was most of a proxy's. Twenty users of one client asked twice a second through an outage of a minute, on the simulated fleet.
   With the ledger down, 56 of 63 failures of open chats said `steering-suspected`, and 56 of 65 of unnamed ones. With issuers that refused connections, 40 of 48 and 35 of 42 did. With silent issuers none did, since no relay had been asked.

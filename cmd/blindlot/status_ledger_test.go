@@ -10,7 +10,7 @@ import (
 )
 
 func TestAReplicaIsNotSafeToStopIfASpenderNeedsIt(t *testing.T) {
-	const silent, old = "silent", "of 68e117b"
+	const silent = "silent"
 	for _, c := range []struct {
 		name  string
 		hears [3]string // the spenders of replicas a, b and c
@@ -23,17 +23,13 @@ func TestAReplicaIsNotSafeToStopIfASpenderNeedsIt(t *testing.T) {
 		{"a spender is cut off with one replica", [3]string{"g1", "g1 g2", "g1"}, "abc"},
 		{"a replica is dead", [3]string{silent, "g1", "g1"}, "a"},
 		{"the operator misses a replica that spenders may need", [3]string{silent, "", "g1"}, ""},
-		{"a peer cannot say whom it hears", [3]string{"g1", old, "g1"}, "b"},
 	} {
 		names := []string{"a", "b", "c"}
 		var all []serverStatus[ledger.Status]
 		for i, hears := range c.hears {
 			status := &ledger.Status{Voting: true, Index: i, Runs: []core.RunID{1, 2, 3}, Peers: slices.Delete(slices.Clone(names), i, i+1), Spenders: strings.Fields(hears)}
-			switch hears {
-			case silent:
+			if hears == silent {
 				status = nil
-			case old:
-				status = &ledger.Status{Voting: true}
 			}
 			all = append(all, serverStatus[ledger.Status]{Name: names[i], Status: status})
 		}

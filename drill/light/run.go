@@ -154,7 +154,7 @@ func (r *run) end(cause error) error {
 	}
 	record.Apply(now, r.memory.State)
 	r.call.Close(now)
-	return cmp.Or(r.refused, e.Err(r.memory.State.Draws.Alarm))
+	return cmp.Or(r.refused, record.Err(e, record.Alarm(r.memory.State)))
 }
 
 func (r *run) takeToken() {

@@ -378,6 +378,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [other-servers-go-unchecked](other-servers-go-unchecked.md): With other servers than llama.cpp, a template could leave out a message
 - [other-servers-read-control-tokens](other-servers-read-control-tokens.md): With other servers than llama.cpp, a user's `</s>` was a control token
 - [out-of-memory-ends-many-nodes](out-of-memory-ends-many-nodes.md): A photo that took all the memory ended four nodes
+- [outage-called-steering](outage-called-steering.md): Behind a proxy, an outage of the ledger was still called steering
 - [overload-hangs](overload-hangs.md): In a deep overload, questions waited out their deadlines
 - [overload-raises-steering-alarm](overload-raises-steering-alarm.md): Honest overload raises the steering alarm
 - [overridden-tag-hangs-node](overridden-tag-hangs-node.md): A tag that the merge had replaced still counted, and a node hung

@@ -23,4 +23,4 @@ A lease would tell the histories apart, but only by trusting that no machine pau
 
 **What works.** Five replicas bear one down and another restarting. Questions flow meanwhile for as long as the manifest lasts.
 
-**Test.** `e2e/known/testdata/log-restart-with-one-down` is expected to fail. `log.TestAnOldDiskAndALaggardElectNobody` plays the second history.
+**Test.** `TestKnownIssueARestartBesideADeadReplicaStopsTheLog` in `controller/scenario` is expected to fail. `log.TestAnOldDiskAndALaggardElectNobody` plays the second history.

@@ -13,4 +13,4 @@ This holds however the phone decides: by a free redraw, by remembering dead seat
 
 **What helps.** Witnesses that are placed so that no zone's loss leaves fewer than five. The manifest then drops the seats within seconds, and the script's control has no failure.
 
-**Test.** `e2e/known/testdata/zone-cut-without-log`, which is expected to fail.
+**Test.** `TestKnownIssueQuestionsFailWhileAZoneIsCutOffWithThreeWitnesses` in `controller/scenario`, which is expected to fail. On the simulated fleet, 40 of 360 questions failed.

@@ -21,13 +21,16 @@ import (
 	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// A cluster is seven real witnesses on loopback. The test plays the log, whose
+func TestMain(m *testing.M) { simhost.Main(m) }
+
+// A cluster is seven real witnesses on loopback, which simhost.Run simulates. The test plays the log, whose
 // own Witnesses are emptied.
 type cluster struct {
 	*viewtest.Fleet
@@ -66,11 +69,12 @@ func newCluster(t testing.TB) *cluster {
 	}
 	for i := range c.configs {
 		c.configs[i].Peers = peers
-		if err := Create(t.Context(), c.configs[i]); err != nil {
+		if err := Create(simhost.Context(t), c.configs[i]); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.client, _ = peerClient(c.configs[0])
+	c.client.Transport.(*http.Transport).DialContext = simhost.Dialer(t)
 	t.Cleanup(func() { c.stop(everyone...) })
 	c.start(everyone...)
 	c.await(everyone...)
@@ -79,9 +83,9 @@ func newCluster(t testing.TB) *cluster {
 
 func (c *cluster) start(members ...int) {
 	for _, i := range members {
-		env := serve.NewEnv("witness")
+		env := simhost.NewEnv(c.t, "witness")
 		env.Log = slog.New(slog.DiscardHandler)
-		ctx, cancel := context.WithCancel(context.Background())
+		ctx, cancel := context.WithCancel(env.Background())
 		done := make(chan error)
 		go func() { done <- Run(ctx, c.configs[i], env) }()
 		c.envs[i], c.stops[i] = env, func() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
@@ -27,90 +28,100 @@ func (c *cluster) accepted(log *viewtest.Log, honest []checkpoint.Cosignature) b
 
 // Two witnesses come back with old disks, and each catches up before the next fault.
 func TestCatchingUpIsDurable(t *testing.T) {
-	c := newCluster(t)
-	c.want(7, c.Log, everyone...)
-	old0, _ := os.ReadFile(statePath(c.configs[0]))
-	old1, _ := os.ReadFile(statePath(c.configs[1]))
-	a, b := grow(c.Log.Fork(2), 1), grow(c.Log.Fork(2), 1)
-	first := c.accepted(a, c.cosign(a, 0, 1, 2, 3))
+	simhost.Run(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.want(7, c.Log, everyone...)
+		old0, _ := os.ReadFile(statePath(c.configs[0]))
+		old1, _ := os.ReadFile(statePath(c.configs[1]))
+		a, b := grow(c.Log.Fork(2), 1), grow(c.Log.Fork(2), 1)
+		first := c.accepted(a, c.cosign(a, 0, 1, 2, 3))
 
-	c.stop(0)
-	os.WriteFile(statePath(c.configs[0]), old0, 0o600)
-	c.start(0)
-	c.await(0)
-	c.want(0, c.Log, 0) // it is ready, and knows of the larger checkpoint
+		c.stop(0)
+		os.WriteFile(statePath(c.configs[0]), old0, 0o600)
+		c.start(0)
+		c.await(0)
+		c.want(0, c.Log, 0) // it is ready, and knows of the larger checkpoint
 
-	c.stop(1, 2, 3) // 2 and 3 are only cut off
-	os.WriteFile(statePath(c.configs[1]), old1, 0o600)
-	c.start(1)
-	c.await(1)
+		c.stop(1, 2, 3) // 2 and 3 are only cut off
+		os.WriteFile(statePath(c.configs[1]), old1, 0o600)
+		c.start(1)
+		c.await(1)
 
-	c.stop(0) // a plain restart
-	c.start(0)
-	c.await(0)
-	if first && c.accepted(b, c.cosign(b, 0, 1, 4, 5)) {
-		t.Error("two phones accepted different checkpoints of size 3")
-	}
+		c.stop(0) // a plain restart
+		c.start(0)
+		c.await(0)
+		if first && c.accepted(b, c.cosign(b, 0, 1, 4, 5)) {
+			t.Error("two phones accepted different checkpoints of size 3")
+		}
+	})
 }
 
 // Two witnesses in turn lose their disks just after they cosign. Their cosignatures stay valid for ten minutes.
 func TestALostCosignatureMakesNoFork(t *testing.T) {
-	c := newCluster(t)
-	c.want(7, c.Log, everyone...)
-	a, b := grow(c.Log.Fork(2), 1), grow(c.Log.Fork(2), 1)
-	var forA []checkpoint.Cosignature
-	for i := range 2 {
-		forA = append(forA, c.cosign(a, i)...)
-		c.stop(i)
-		os.Remove(statePath(c.configs[i]))
-		c.start(i)
-		c.await(i)
-		c.want(0, c.Log, i)
-		c.want(1, a, i) // wholly recovered, and on disk, before the next fault
-	}
-	if c.accepted(a, append(forA, c.cosign(a, 4, 5)...)) && c.accepted(b, c.cosign(b, 0, 1, 2, 3)) {
-		t.Error("two phones accepted different checkpoints of size 3")
-	}
+	simhost.Run(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.want(7, c.Log, everyone...)
+		a, b := grow(c.Log.Fork(2), 1), grow(c.Log.Fork(2), 1)
+		var forA []checkpoint.Cosignature
+		for i := range 2 {
+			forA = append(forA, c.cosign(a, i)...)
+			c.stop(i)
+			os.Remove(statePath(c.configs[i]))
+			c.start(i)
+			c.await(i)
+			c.want(0, c.Log, i)
+			c.want(1, a, i) // wholly recovered, and on disk, before the next fault
+		}
+		if c.accepted(a, append(forA, c.cosign(a, 4, 5)...)) && c.accepted(b, c.cosign(b, 0, 1, 2, 3)) {
+			t.Error("two phones accepted different checkpoints of size 3")
+		}
+	})
 }
 
 func TestWhatIsLearntIsOnDiskBeforeTheWitnessIsReady(t *testing.T) {
-	c := newCluster(t)
-	c.stop(0)
-	c.want(6, grow(c.Log, 3), everyone[1:]...)
-	c.start(0)
-	c.await(0)
-	if s := wantStored(t, c.configs[0], 5); len(s.Deposits) < 2*6 {
-		t.Errorf("it stores %d of its peers' deposits", len(s.Deposits))
-	}
+	simhost.Run(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.stop(0)
+		c.want(6, grow(c.Log, 3), everyone[1:]...)
+		c.start(0)
+		c.await(0)
+		if s := wantStored(t, c.configs[0], 5); len(s.Deposits) < 2*6 {
+			t.Errorf("it stores %d of its peers' deposits", len(s.Deposits))
+		}
+	})
 }
 
 func TestCreateRefusesALogThatPeersHaveSeen(t *testing.T) {
-	c := newCluster(t)
-	c.stop(0)
-	os.Remove(statePath(c.configs[0]))
-	if err := Create(t.Context(), c.configs[0]); err != nil {
-		t.Fatalf("beside peers that have seen nothing: %v", err)
-	}
-	os.Remove(statePath(c.configs[0]))
-	c.want(1, c.Log, 1)
-	err := Create(t.Context(), c.configs[0])
-	if _, missing := os.Stat(statePath(c.configs[0])); err == nil || missing == nil {
-		t.Errorf("a state was created, or the error is %v", err)
-	}
+	simhost.Run(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.stop(0)
+		os.Remove(statePath(c.configs[0]))
+		if err := Create(simhost.Context(t), c.configs[0]); err != nil {
+			t.Fatalf("beside peers that have seen nothing: %v", err)
+		}
+		os.Remove(statePath(c.configs[0]))
+		c.want(1, c.Log, 1)
+		err := Create(simhost.Context(t), c.configs[0])
+		if _, missing := os.Stat(statePath(c.configs[0])); err == nil || missing == nil {
+			t.Errorf("a state was created, or the error is %v", err)
+		}
+	})
 }
 
 func TestRetiringTheLogsKeyFreesAWitnessFromAFalseBranch(t *testing.T) {
-	c := newCluster(t)
-	c.want(1, grow(c.Log.Fork(2), 5), 0)
-	c.Log.Signers[0] = notesign.NewLogSigner(c.Log.Origin, viewtest.Seed())
-	c.stop(everyone...)
-	os.Remove(statePath(c.configs[0]))
-	for i := range c.configs {
-		c.configs[i].LogKeys = []checkpoint.LogKey{c.Log.Signers[0].Key()}
-	}
-	c.start(everyone...)
-	c.await(everyone...)
-	c.want(7, grow(c.Log, 1), everyone...)
+	simhost.Run(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.want(1, grow(c.Log.Fork(2), 5), 0)
+		c.Log.Signers[0] = notesign.NewLogSigner(c.Log.Origin, viewtest.Seed())
+		c.stop(everyone...)
+		os.Remove(statePath(c.configs[0]))
+		for i := range c.configs {
+			c.configs[i].LogKeys = []checkpoint.LogKey{c.Log.Signers[0].Key()}
+		}
+		c.start(everyone...)
+		c.await(everyone...)
+		c.want(7, grow(c.Log, 1), everyone...)
+	})
 }
 
 // The file is never made again: every release must read it.
@@ -144,22 +155,23 @@ func FuzzParseState(f *testing.F) {
 }
 
 func TestAWitnessFollowsPeersThatMove(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.want(7, c.Log, everyone...)
-	c.stop(1, 2, 3, 4)
-	c.start(1) // and waits, since it reaches three peers
-	peers := slices.Clone(c.configs[0].Peers)
-	for i := 2; i <= 4; i++ {
-		c.configs[i].Public.Listen = mtlstest.FreeAddr(t)
-		peers[i].URL = "https://" + c.configs[i].Public.Listen
-	}
-	for i := range c.configs {
-		c.configs[i].Peers = peers
-		c.envs[i].Reconfigure(c.configs[i])
-	}
-	c.start(2, 3, 4)
-	c.await(everyone...)
-	grow(c.Log, 1)
-	c.eventually(func() bool { return len(c.cosign(c.Log, everyone...)) == 7 })
+	simhost.Run(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.want(7, c.Log, everyone...)
+		c.stop(1, 2, 3, 4)
+		c.start(1) // and waits, since it reaches three peers
+		peers := slices.Clone(c.configs[0].Peers)
+		for i := 2; i <= 4; i++ {
+			c.configs[i].Public.Listen = mtlstest.FreeAddr(t)
+			peers[i].URL = "https://" + c.configs[i].Public.Listen
+		}
+		for i := range c.configs {
+			c.configs[i].Peers = peers
+			c.envs[i].Reconfigure(c.configs[i])
+		}
+		c.start(2, 3, 4)
+		c.await(everyone...)
+		grow(c.Log, 1)
+		c.eventually(func() bool { return len(c.cosign(c.Log, everyone...)) == 7 })
+	})
 }

@@ -13,7 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -49,7 +49,7 @@ func (r *rig) giveShard(shard int, keys []ledger.DigestKey) {
 
 // following returns a gateway's client that follows the log, and its readiness.
 func (r *rig) following(keys []ledger.DigestKey) (*ledger.Client, func() error) {
-	env := serve.NewEnv("client")
+	env := simhost.NewEnv(r.T, "client")
 	env.Log = slog.New(slog.DiscardHandler)
 	c := r.connect(mtls.Gateway, ledger.ClientConfig{Shards: r.Client.Shards, DigestKeys: keys})
 	c.FollowLog(r.log, env)
@@ -66,55 +66,59 @@ func (r *rig) unready(readiness func() error, why string) {
 }
 
 func TestTwoKeysOfOneIDAcceptNothingTwice(t *testing.T) {
-	r := start(t, 2)
-	right, wrong := r.nextKey(), r.nextKey()
-	r.writeKey(right, rightKey)
-	r.writeKey(wrong, wrongKey)
-	r.giveShard(0, wrong)
-	r.giveShard(1, right)
-	r.gateway, _ = r.following(right)
-	misled, readiness := r.following(wrong)
-	e := r.openUnderRightKey(0, 1)
-	r.unready(readiness, "not the one that the log names")
-	for _, replica := range r.Shards[0] {
-		r.unready(replica.Readiness, "not the one that the log names")
-		if status := r.status(replica); !status.Voting || !strings.Contains(status.Problem, "not the one that the log names") {
-			t.Errorf("%s has the status %+v", replica.Config.Name, status)
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 2)
+		right, wrong := r.nextKey(), r.nextKey()
+		r.writeKey(right, rightKey)
+		r.writeKey(wrong, wrongKey)
+		r.giveShard(0, wrong)
+		r.giveShard(1, right)
+		r.gateway, _ = r.following(right)
+		misled, readiness := r.following(wrong)
+		e := r.openUnderRightKey(0, 1)
+		r.unready(readiness, "not the one that the log names")
+		for _, replica := range r.Shards[0] {
+			r.unready(replica.Readiness, "not the one that the log names")
+			if status := r.status(replica); !status.Voting || !strings.Contains(status.Problem, "not the one that the log names") {
+				t.Errorf("%s has the status %+v", replica.Config.Name, status)
+			}
 		}
-	}
-	tokens := r.spend(e, 20)
-	r.refuses(misled, e, ledger.ErrNotTried, tokens...)
+		tokens := r.spend(e, 20)
+		r.refuses(misled, e, ledger.ErrNotTried, tokens...)
 
-	// The right file mends every server, with no restart.
-	r.writeKey(wrong, rightKey)
-	for _, replica := range r.Shards[0] {
-		replica.Await()
-	}
-	r.refuses(misled, e, problem.TokenSpent, tokens...)
-	r.must(readiness())
-	r.restart(r.Shards[0][0])
+		// The right file mends every server, with no restart.
+		r.writeKey(wrong, rightKey)
+		for _, replica := range r.Shards[0] {
+			replica.Await()
+		}
+		r.refuses(misled, e, problem.TokenSpent, tokens...)
+		r.must(readiness())
+		r.restart(r.Shards[0][0])
+	})
 }
 
 func TestAKeyIsTakenWhenItsFileComesLateAndKeptWhileItIsInUse(t *testing.T) {
-	r := start(t, 1)
-	replicas, gateways := r.nextKey(), r.nextKey()
-	r.writeKey(replicas, rightKey)
-	r.giveShard(0, replicas)
-	var readiness func() error
-	r.gateway, readiness = r.following(r.Client.DigestKeys)
-	r.gateway.Follow(ledger.ClientConfig{Shards: r.Client.Shards, DigestKeys: gateways})
-	e := r.openUnderRightKey(0)
-	r.unready(readiness, "lacks digest key 1")
-	r.writeKey(gateways, rightKey)
-	r.spend(e, 1)
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		replicas, gateways := r.nextKey(), r.nextKey()
+		r.writeKey(replicas, rightKey)
+		r.giveShard(0, replicas)
+		var readiness func() error
+		r.gateway, readiness = r.following(r.Client.DigestKeys)
+		r.gateway.Follow(ledger.ClientConfig{Shards: r.Client.Shards, DigestKeys: gateways})
+		e := r.openUnderRightKey(0)
+		r.unready(readiness, "lacks digest key 1")
+		r.writeKey(gateways, rightKey)
+		r.spend(e, 1)
 
-	// The config drops both keys and brings a third. That the third is taken shows that the files were read.
-	third := []ledger.DigestKey{{ID: 2, File: gateways[1].File}}
-	r.gateway.Follow(ledger.ClientConfig{Shards: r.Client.Shards, DigestKeys: third})
-	r.eventually("took the third key", func() bool {
-		err := r.gateway.Spend(t.Context(), manifest.LedgerEpoch{Kind: manifest.Tokens, Number: 9, Shards: []uint16{0}, DigestKey: 2}, newToken())
-		return !errors.Is(err, ledger.ErrNotTried)
+		// The config drops both keys and brings a third. That the third is taken shows that the files were read.
+		third := []ledger.DigestKey{{ID: 2, File: gateways[1].File}}
+		r.gateway.Follow(ledger.ClientConfig{Shards: r.Client.Shards, DigestKeys: third})
+		r.eventually("took the third key", func() bool {
+			err := r.gateway.Spend(simhost.Context(t), manifest.LedgerEpoch{Kind: manifest.Tokens, Number: 9, Shards: []uint16{0}, DigestKey: 2}, newToken())
+			return !errors.Is(err, ledger.ErrNotTried)
+		})
+		r.spend(first, 1)
+		r.spend(e, 1)
 	})
-	r.spend(first, 1)
-	r.spend(e, 1)
 }

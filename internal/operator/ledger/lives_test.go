@@ -15,9 +15,9 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/operator/ledger/journal"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -43,68 +43,76 @@ func (r *rig) life() lives.Life {
 }
 
 func TestAShardThatIsStoppedByPlanLosesNoToken(t *testing.T) {
-	r := start(t, 1)
-	var tokens [][32]byte
-	for range 3 {
-		tokens = append(tokens, r.spend(first, 10)...)
-		r.restart(r.replicas...)
-		r.remembers(tokens)
-	}
-	if life := r.life(); life.Origin != lives.Sealed {
-		t.Errorf("the shard's life is %+v", life)
-	}
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		var tokens [][32]byte
+		for range 3 {
+			tokens = append(tokens, r.spend(first, 10)...)
+			r.restart(r.replicas...)
+			r.remembers(tokens)
+		}
+		if life := r.life(); life.Origin != lives.Sealed {
+			t.Errorf("the shard's life is %+v", life)
+		}
+	})
 }
 
 // The snapshots have seals that agree, and that have been used. Nobody else remembers the spends.
 func TestDisksThatGoBackTogetherAcceptNothingTwice(t *testing.T) {
-	r := start(t, 1)
-	for _, replica := range r.replicas {
-		replica.Stop()
-	}
-	var restores []func()
-	for _, replica := range r.replicas {
-		restores = append(restores, r.copyDisk(replica))
-	}
-	r.restart(r.replicas...)
-	tokens := r.spend(first, 30)
-	r.gateway.Close()
-	for _, restore := range restores {
-		restore()
-	}
-	r.restart(r.replicas...)
-	r.gateway = r.connect(mtls.Gateway, r.Client)
-	r.refuses(r.gateway, first, problem.TokenExpired, append(tokens, newToken())...)
-	r.spend(r.rotate(), 1)
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		for _, replica := range r.replicas {
+			replica.Stop()
+		}
+		var restores []func()
+		for _, replica := range r.replicas {
+			restores = append(restores, r.copyDisk(replica))
+		}
+		r.restart(r.replicas...)
+		tokens := r.spend(first, 30)
+		r.gateway.Close()
+		for _, restore := range restores {
+			restore()
+		}
+		r.restart(r.replicas...)
+		r.gateway = r.connect(mtls.Gateway, r.Client)
+		r.refuses(r.gateway, first, problem.TokenExpired, append(tokens, newToken())...)
+		r.spend(r.rotate(), 1)
+	})
 }
 
 func TestTwoLostDisksBreakTheShardAndItsQuotaGoesOn(t *testing.T) {
-	r := start(t, 1)
-	a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
-	restore, gateway, issuer := r.snapshot(b), r.gateway, r.connect(mtls.Issuer, r.Client)
-	c.Stop()
-	tokens := r.spend(first, 5)
-	r.gateway = issuer
-	r.spend(today, 1)
-	r.wipe(a)
-	restore()
-	r.restart(a, b, c)
-	r.refuses(gateway, first, problem.TokenExpired, append(tokens, newToken())...)
-	r.spend(today, 1)
-	r.gateway = gateway
-	r.spend(r.rotate(), 1)
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		a, b, c := r.replicas[0], r.replicas[1], r.replicas[2]
+		restore, gateway, issuer := r.snapshot(b), r.gateway, r.connect(mtls.Issuer, r.Client)
+		c.Stop()
+		tokens := r.spend(first, 5)
+		r.gateway = issuer
+		r.spend(today, 1)
+		r.wipe(a)
+		restore()
+		r.restart(a, b, c)
+		r.refuses(gateway, first, problem.TokenExpired, append(tokens, newToken())...)
+		r.spend(today, 1)
+		r.gateway = gateway
+		r.spend(r.rotate(), 1)
+	})
 }
 
 // Nobody knows the lost slots, and refusing all would stop issuance for the day.
 func TestKnownIssueTwoDamagedDisksRenewAQuota(t *testing.T) {
-	r := start(t, 1)
-	r.gateway = r.connect(mtls.Issuer, r.Client)
-	r.replicas[2].Stop()
-	slot := r.spend(today, 1)[0]
-	r.wipe(r.replicas[0])
-	r.wipe(r.replicas[1])
-	r.restart(r.replicas...)
-	r.eventually("showed the known issue", func() bool { return r.gateway.Spend(t.Context(), today, slot) == nil })
-	t.Skip("expected to fail: a slot of an account's quota was given twice")
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		r.gateway = r.connect(mtls.Issuer, r.Client)
+		r.replicas[2].Stop()
+		slot := r.spend(today, 1)[0]
+		r.wipe(r.replicas[0])
+		r.wipe(r.replicas[1])
+		r.restart(r.replicas...)
+		r.eventually("showed the known issue", func() bool { return r.gateway.Spend(simhost.Context(t), today, slot) == nil })
+		t.Skip("expected to fail: a slot of an account's quota was given twice")
+	})
 }
 
 // The old machines go on voting for a gateway that has not got its new folder. They hear neither of the log nor from the others again.
@@ -114,34 +122,36 @@ func TestAReplacedQuorumThatStillRunsAcceptsNothingTwice(t *testing.T) {
 		copyDisks      bool
 	}{{3, 2, false}, {3, 3, false}, {5, 3, false}, {3, 2, true}, {3, 3, true}, {5, 3, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			r, e := startSized(t, c.size)
-			old, now, shard := r.replicas[:c.replaced], slices.Clone(r.replicas), r.ownConfig().Shards[0]
-			for i, replica := range old {
-				now[i] = r.successor(replica, 1, mtls.ReplacementID(100+i))
-				replica.Manifests = ledgertest.NewLog(nil)
-				if replica.Stop(); c.copyDisks {
-					r.must(os.CopyFS(string(now[i].Config.DataDir), os.DirFS(string(replica.Config.DataDir))))
+			simhost.Run(t, func(t *testing.T) {
+				r, e := startSized(t, c.size)
+				old, now, shard := r.replicas[:c.replaced], slices.Clone(r.replicas), r.ownConfig().Shards[0]
+				for i, replica := range old {
+					now[i] = r.successor(replica, 1, mtls.ReplacementID(100+i))
+					replica.Manifests = ledgertest.NewLog(nil)
+					if replica.Stop(); c.copyDisks {
+						r.must(os.CopyFS(string(now[i].Config.DataDir), os.DirFS(string(replica.Config.DataDir))))
+					}
+					r.restart(replica)
 				}
-				r.restart(replica)
-			}
-			for _, replica := range now[c.replaced:] {
-				replica.Stop()
-			}
-			tokens := r.spend(e, 5)
-			for i := range shard.Replicas {
-				shard.Replicas[i].Addr = mtlstest.FreeAddr(t)
-			}
-			for i, replica := range now {
-				replica.Config.Listen, replica.Config.Shard = shard.Replicas[i].Addr, shard
-			}
-			r.restart(now...)
+				for _, replica := range now[c.replaced:] {
+					replica.Stop()
+				}
+				tokens := r.spend(e, 5)
+				for i := range shard.Replicas {
+					shard.Replicas[i].Addr = mtlstest.FreeAddr(t)
+				}
+				for i, replica := range now {
+					replica.Config.Listen, replica.Config.Shard = shard.Replicas[i].Addr, shard
+				}
+				r.restart(now...)
 
-			stale := r.gateway
-			tokens = append(tokens, r.spend(e, 5)...)
-			r.gateway = r.connect(mtls.Gateway, ledger.ClientConfig{Shards: []ledger.Shard{shard}, DigestKeys: r.Client.DigestKeys})
-			r.refuses(r.gateway, e, problem.TokenExpired, tokens...)
-			next := r.rotate()
-			r.refuses(stale, next, problem.LedgerUnavailable, r.spend(next, 5)...)
+				stale := r.gateway
+				tokens = append(tokens, r.spend(e, 5)...)
+				r.gateway = r.connect(mtls.Gateway, ledger.ClientConfig{Shards: []ledger.Shard{shard}, DigestKeys: r.Client.DigestKeys})
+				r.refuses(r.gateway, e, problem.TokenExpired, tokens...)
+				next := r.rotate()
+				r.refuses(stale, next, problem.LedgerUnavailable, r.spend(next, 5)...)
+			})
 		})
 	}
 }
@@ -154,28 +164,32 @@ func startSized(t *testing.T, size int) (*rig, manifest.LedgerEpoch) {
 }
 
 func TestAProcessEndsWhenItsCloneJoins(t *testing.T) {
-	r := start(t, 1)
-	a, clone := r.replicas[0], r.replicas[0].Twin()
-	r.replicas[2].Stop()
-	tokens := r.spend(first, 10)
-	r.restart(r.replicas[2])
-	clone.Config.Listen, clone.Config.DataDir = mtlstest.FreeAddr(t), config.Path(t.TempDir())
-	r.restart(clone)
-	if err := a.Wait(); err == nil || !strings.Contains(err.Error(), "a later process has joined") {
-		t.Errorf("the first process ended with %v", err)
-	}
-	r.remembers(tokens)
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		a, clone := r.replicas[0], r.replicas[0].Twin()
+		r.replicas[2].Stop()
+		tokens := r.spend(first, 10)
+		r.restart(r.replicas[2])
+		clone.Config.Listen, clone.Config.DataDir = mtlstest.FreeAddr(t), config.Path(t.TempDir())
+		r.restart(clone)
+		if err := a.Wait(); err == nil || !strings.Contains(err.Error(), "a later process has joined") {
+			t.Errorf("the first process ended with %v", err)
+		}
+		r.remembers(tokens)
+	})
 }
 
 func TestAReplicaOfAnotherFleetSaysSo(t *testing.T) {
-	r := start(t, 1)
-	for _, replica := range r.replicas {
-		replica.Stop()
-	}
-	a := r.replicas[0]
-	a.Manifests = ledgertest.NewLog(listing(first))
-	a.Start()
-	r.awaitUnready(a, "another fleet's")
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		for _, replica := range r.replicas {
+			replica.Stop()
+		}
+		a := r.replicas[0]
+		a.Manifests = ledgertest.NewLog(listing(first))
+		a.Start()
+		r.awaitUnready(a, "another fleet's")
+	})
 }
 
 // startInLifeZero returns a shard as release 3c689641 leaves it.
@@ -199,18 +213,20 @@ func startInLifeZero(t *testing.T, size int) (*rig, manifest.LedgerEpoch) {
 }
 
 func TestLifeZeroLosesNothingInAColdStartOrAtItsEnd(t *testing.T) {
-	r, _ := startInLifeZero(t, 3)
-	r.replicas[2].Stop()
-	tokens := r.spend(first, 10)
-	r.wipe(r.replicas[0])
-	r.restart(r.replicas...)
-	r.remembers(tokens)
-	if life := r.life(); life.Number != 0 {
-		t.Fatalf("a cold start has founded %+v", life)
-	}
-	r.log.SetLife(lives.Life{Origin: lives.Ending})
-	r.eventually("founded life 1", func() bool { return r.life().Origin == lives.Sealed })
-	r.remembers(tokens)
+	simhost.Run(t, func(t *testing.T) {
+		r, _ := startInLifeZero(t, 3)
+		r.replicas[2].Stop()
+		tokens := r.spend(first, 10)
+		r.wipe(r.replicas[0])
+		r.restart(r.replicas...)
+		r.remembers(tokens)
+		if life := r.life(); life.Number != 0 {
+			t.Fatalf("a cold start has founded %+v", life)
+		}
+		r.log.SetLife(lives.Life{Origin: lives.Ending})
+		r.eventually("founded life 1", func() bool { return r.life().Origin == lives.Sealed })
+		r.remembers(tokens)
+	})
 }
 
 // A silentLog has a manifest, as a server has on its disk, and cannot be reached.
@@ -219,21 +235,23 @@ type silentLog struct{ *ledgertest.Log }
 func (silentLog) Refresh(context.Context) error { return problem.Unavailable }
 
 func TestLifeZeroDoesNotComeBack(t *testing.T) {
-	r, _ := startInLifeZero(t, 3)
-	r.spend(first, 1)
-	later := ledgertest.NewLog(listing(first))
-	later.SetLife(lives.Life{Number: 1, Origin: lives.Sealed, Last: 1})
-	informed := r.connect(mtls.Gateway, r.Client)
-	informed.FollowLog(later, serve.NewEnv("informed"))
-	r.refuses(informed, first, ledger.ErrNotTried, newToken())
+	simhost.Run(t, func(t *testing.T) {
+		r, _ := startInLifeZero(t, 3)
+		r.spend(first, 1)
+		later := ledgertest.NewLog(listing(first))
+		later.SetLife(lives.Life{Number: 1, Origin: lives.Sealed, Last: 1})
+		informed := r.connect(mtls.Gateway, r.Client)
+		informed.FollowLog(later, simhost.NewEnv(t, "informed"))
+		r.refuses(informed, first, ledger.ErrNotTried, newToken())
 
-	for _, replica := range r.replicas {
-		replica.Stop()
-	}
-	for _, replica := range r.replicas {
-		replica.Manifests = silentLog{r.log}
-		replica.Start()
-	}
-	r.awaitUnready(r.replicas[0], "waiting to hear from the log")
-	r.refuses(r.connect(mtls.Gateway, r.Client), first, ledger.ErrNotTried, newToken()) // which waits a second for a quorum
+		for _, replica := range r.replicas {
+			replica.Stop()
+		}
+		for _, replica := range r.replicas {
+			replica.Manifests = silentLog{r.log}
+			replica.Start()
+		}
+		r.awaitUnready(r.replicas[0], "waiting to hear from the log")
+		r.refuses(r.connect(mtls.Gateway, r.Client), first, ledger.ErrNotTried, newToken()) // which waits a second for a quorum
+	})
 }

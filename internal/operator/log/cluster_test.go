@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -28,6 +27,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
@@ -35,6 +35,8 @@ const (
 	testOrigin = "log.example/test"
 	patience   = 60 * time.Second // for things that should take about a second
 )
+
+func TestMain(m *testing.M) { simhost.Main(m) }
 
 func ok(t testing.TB, err error) {
 	t.Helper()
@@ -74,7 +76,7 @@ func newMockWitness(t testing.TB, name string) *mockWitness {
 	ok(t, err)
 	w.Key, err = cosig.VKeyToCosignatureV1(vkey)
 	ok(t, err)
-	server := httptest.NewServer(w)
+	server := simhost.NewServer(t, w)
 	w.URL = server.URL
 	t.Cleanup(func() {
 		server.Close()
@@ -138,8 +140,8 @@ func parseTree(checkpoint []byte) tlog.Tree {
 	return tlog.Tree{N: int64(c.Size), Hash: tlog.Hash(c.Hash)}
 }
 
-// A cluster is three or five replicas in this process, on real sockets and disks, with
-// seven witnesses. It is also their App.
+// A cluster is three or five replicas in this process, with seven witnesses. It is also their App.
+// Under simhost.Run its clock and network are simulated. Its disks are always real.
 type cluster struct {
 	// ahead is how fast the clocks of its real witnesses are.
 	ahead atomic.Int64
@@ -174,7 +176,7 @@ func newClusterOf(t testing.TB, replicas int) *cluster {
 	c := &cluster{configs: make([]Config, replicas), running: make([]*process, replicas), Handler: http.NotFoundHandler(), t: t, party: mtlstest.New(t)}
 	// The test's own requests are not retried, so they must not take a slow replica for a dead one.
 	transport := c.party.Identity(mtls.Operator, "operator").Transport(mtls.Peer{Role: mtls.Log})
-	transport.HTTP2, transport.TLSHandshakeTimeout = nil, 0
+	transport.HTTP2, transport.TLSHandshakeTimeout, transport.DialContext = nil, 0, simhost.Dialer(t)
 	c.client = &http.Client{Transport: transport, Timeout: patience}
 	cfg := Config{Origin: testOrigin, Quorum: 5}
 	cfg.SigningKeys, c.logKey = newSigningKey(t)
@@ -195,7 +197,6 @@ func newClusterOf(t testing.TB, replicas int) *cluster {
 }
 
 func startCluster(t *testing.T) *cluster {
-	t.Parallel()
 	c := newCluster(t)
 	c.start(0, 1, 2)
 	return c
@@ -242,9 +243,9 @@ func (m member) Lead(ctx context.Context, t Term) {
 }
 
 func (c *cluster) run(cfg Config, index int) *process {
-	ctx, cancel := context.WithCancel(context.Background())
+	env := simhost.NewEnv(c.t, cfg.Name)
+	ctx, cancel := context.WithCancel(env.Background())
 	p := &process{cancel: cancel, done: make(chan struct{})}
-	env := serve.NewEnv(cfg.Name)
 	env.Log = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("name", cfg.Name)
 	if _, quiet := c.t.(*testing.B); quiet {
 		env.Log = slog.New(slog.DiscardHandler)
@@ -292,7 +293,7 @@ func (c *cluster) lead() (t Term, leader int) {
 // add appends n new entries, with their count as the state, across failovers.
 func (c *cluster) add(n int) {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(simhost.Context(c.t), patience)
 	defer cancel()
 	for n > 0 {
 		var entries [][]byte

@@ -28,6 +28,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -51,13 +52,12 @@ type outage struct {
 func (o *outage) now() time.Time { return time.Now().Add(time.Duration(o.passed.Load())) }
 
 func (o *outage) env() serve.Env {
-	env := serve.NewEnv("server")
+	env := simhost.NewEnv(o.t, "server")
 	env.Log, env.Now = slog.New(slog.DiscardHandler), o.now
 	return env
 }
 
 func startOutage(t *testing.T) *outage {
-	t.Parallel()
 	o := &outage{Fleet: viewtest.NewFleet(10, time.Now()), t: t, dir: config.Path(t.TempDir())}
 	ca, err := authority.New("witnesses")
 	ok(t, err)
@@ -72,7 +72,7 @@ func startOutage(t *testing.T) *outage {
 
 	party := mtlstest.New(t)
 	listen := func(role mtls.Role, h http.Handler) []serve.Endpoint {
-		s := httptest.NewUnstartedServer(h)
+		s := simhost.NewUnstartedServer(t, h)
 		s.TLS, s.EnableHTTP2, s.Config.ErrorLog = party.Identity(role, "one").ServerConfig(), true, slog.NewLogLogger(slog.DiscardHandler, 0)
 		s.StartTLS()
 		t.Cleanup(s.Close)
@@ -95,7 +95,7 @@ func startOutage(t *testing.T) *outage {
 		ok(t, err)
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
-		running.Go(func() { m.Run(t.Context()) })
+		running.Go(func() { m.Run(simhost.Context(t)) })
 		eventually(t, "the mirror hears the log", m.LogHeard)
 		return m
 	}
@@ -122,7 +122,7 @@ func (o *outage) offer(log *viewtest.Log, witnesses []Witness) {
 	signed.Cosignatures = nil
 	req := request{tree: stored{tree, store}, text: string(signed.Text(log.Origin)), forWitnesses: append(log.NoteOf(signed), o.retiredSignature...)}
 	eventually(o.t, "the witnesses cosign", func() bool {
-		_, refusals := n.tryAll(o.t.Context(), req)
+		_, refusals := n.tryAll(simhost.Context(o.t), req)
 		return refusals == nil
 	})
 }
@@ -136,7 +136,7 @@ func (o *outage) wantCurrent(size uint64) {
 			if s.Checkpoint().Size == size && s.CosignedWithin(o.Root.ManifestAge(), o.now()) && m.Age() < 3*time.Second {
 				return true
 			}
-			if err := o.deputy.act(o.t.Context(), &o.cfg); err != nil {
+			if err := o.deputy.act(simhost.Context(o.t), &o.cfg); err != nil {
 				o.t.Log(err)
 			}
 			return false
@@ -149,7 +149,7 @@ func (o *outage) wantNoAct(reason string) {
 	o.t.Helper()
 	before := o.deputy.mirror.Latest()
 	eventually(o.t, "the deputy says: "+reason, func() bool {
-		err := o.deputy.act(o.t.Context(), &o.cfg)
+		err := o.deputy.act(simhost.Context(o.t), &o.cfg)
 		return err == nil || strings.Contains(err.Error(), reason)
 	})
 	if o.deputy.mirror.Latest() != before {
@@ -158,105 +158,119 @@ func (o *outage) wantNoAct(reason string) {
 }
 
 func TestADeputySpreadsWhatOneWitnessHasSeen(t *testing.T) {
-	o := startOutage(t)
-	o.offer(o.Log, o.cfg.Witnesses)
-	for range 300 { // into a second bundle
-		o.Log.Update(func(m *manifest.Manifest) { m.Seats[0].State = manifest.Out })
-	}
-	o.offer(o.Log, o.cfg.Witnesses[:1])
-	o.passed.Store(int64(6 * time.Hour))
-	o.wantCurrent(o.Log.Size())
-	if o.relay.Latest().Manifest().Seats[0].State != manifest.Out {
-		t.Error("the relay lacks the log's last manifest")
-	}
-	others := o.deputy.notary.only(func(w *witness) bool { return w.index > 0 })
-	kept, _ := continuation(t.Context(), others, func([]byte) bool { return true }, merkle.Tree{}, o.Log.Size())
-	if uint64(len(kept)) != o.Log.Size() {
-		t.Errorf("the other witnesses keep %d of the %d entries that they cosigned", len(kept), o.Log.Size())
-	}
+	simhost.Run(t, func(t *testing.T) {
+		o := startOutage(t)
+		o.offer(o.Log, o.cfg.Witnesses)
+		for range 300 { // into a second bundle
+			o.Log.Update(func(m *manifest.Manifest) { m.Seats[0].State = manifest.Out })
+		}
+		o.offer(o.Log, o.cfg.Witnesses[:1])
+		o.passed.Store(int64(6 * time.Hour))
+		o.wantCurrent(o.Log.Size())
+		if o.relay.Latest().Manifest().Seats[0].State != manifest.Out {
+			t.Error("the relay lacks the log's last manifest")
+		}
+		others := o.deputy.notary.only(func(w *witness) bool { return w.index > 0 })
+		kept, _ := continuation(simhost.Context(t), others, func([]byte) bool { return true }, merkle.Tree{}, o.Log.Size())
+		if uint64(len(kept)) != o.Log.Size() {
+			t.Errorf("the other witnesses keep %d of the %d entries that they cosigned", len(kept), o.Log.Size())
+		}
+	})
 }
 
 func TestADeputyStopsADayAfterTheLogAcrossRestarts(t *testing.T) {
-	o := startOutage(t)
-	o.offer(o.Log, o.cfg.Witnesses)
-	restart := func(dir config.Path) {
-		o.deputy.dropNotary()
-		o.deputy = NewDeputy(o.cfg, o.deputy.mirror, dir, o.env())
-	}
-	o.passed.Store(int64(23 * time.Hour))
-	restart(config.Path(t.TempDir()))
-	o.wantNoAct("max_outage")
-	restart(o.dir)
-	o.wantCurrent(o.Log.Size())
-	o.passed.Store(int64(MaxOutage + time.Second))
-	restart(o.dir)
-	o.wantNoAct("max_outage")
+	simhost.Run(t, func(t *testing.T) {
+		o := startOutage(t)
+		o.offer(o.Log, o.cfg.Witnesses)
+		restart := func(dir config.Path) {
+			o.deputy.dropNotary()
+			o.deputy = NewDeputy(o.cfg, o.deputy.mirror, dir, o.env())
+		}
+		o.passed.Store(int64(23 * time.Hour))
+		restart(config.Path(t.TempDir()))
+		o.wantNoAct("max_outage")
+		restart(o.dir)
+		o.wantCurrent(o.Log.Size())
+		o.passed.Store(int64(MaxOutage + time.Second))
+		restart(o.dir)
+		o.wantNoAct("max_outage")
+	})
 }
 
 func TestADeputyWithAnEmptyDiskActsForTheRestOfItsPeersDay(t *testing.T) {
-	o := startOutage(t)
-	o.offer(o.Log, o.cfg.Witnesses)
-	o.passed.Store(int64(22 * time.Hour))
-	o.wantCurrent(o.Log.Size())
-	o.deputy.dropNotary()
-	o.deputy = NewDeputy(o.cfg, o.relay, config.Path(t.TempDir()), o.env())
-	o.passed.Store(int64(23 * time.Hour))
-	o.wantCurrent(o.Log.Size())
-	o.passed.Store(int64(MaxOutage + time.Second))
-	o.wantNoAct("max_outage")
+	simhost.Run(t, func(t *testing.T) {
+		o := startOutage(t)
+		o.offer(o.Log, o.cfg.Witnesses)
+		o.passed.Store(int64(22 * time.Hour))
+		o.wantCurrent(o.Log.Size())
+		o.deputy.dropNotary()
+		o.deputy = NewDeputy(o.cfg, o.relay, config.Path(t.TempDir()), o.env())
+		o.passed.Store(int64(23 * time.Hour))
+		o.wantCurrent(o.Log.Size())
+		o.passed.Store(int64(MaxOutage + time.Second))
+		o.wantNoAct("max_outage")
+	})
 }
 
 func TestADeputyWhoseLimitIsZeroNeverActs(t *testing.T) {
-	o := startOutage(t)
-	o.offer(o.Log, o.cfg.Witnesses)
-	ok(t, json.Unmarshal([]byte(`{"max_outage": "0s"}`), &o.cfg))
-	o.wantNoAct("max_outage")
+	simhost.Run(t, func(t *testing.T) {
+		o := startOutage(t)
+		o.offer(o.Log, o.cfg.Witnesses)
+		ok(t, json.Unmarshal([]byte(`{"max_outage": "0s"}`), &o.cfg))
+		o.wantNoAct("max_outage")
+	})
 }
 
 func TestADeputyWaitsOutALeapOfTheWitnessesClocks(t *testing.T) {
-	o := startOutage(t)
-	o.offer(o.Log, o.cfg.Witnesses)
-	o.wrong.Store(int64(2 * time.Hour))
-	o.wantNoAct("leapt")
-	o.wrong.Store(0)
-	o.passed.Store(int64(time.Hour))
-	o.wantCurrent(o.Log.Size())
+	simhost.Run(t, func(t *testing.T) {
+		o := startOutage(t)
+		o.offer(o.Log, o.cfg.Witnesses)
+		o.wrong.Store(int64(2 * time.Hour))
+		o.wantNoAct("leapt")
+		o.wrong.Store(0)
+		o.passed.Store(int64(time.Hour))
+		o.wantCurrent(o.Log.Size())
+	})
 }
 
 func TestMirrorsGiveUpACheckpointFromTheFuture(t *testing.T) {
-	o := startOutage(t)
-	o.offer(o.Log, o.cfg.Witnesses)
-	o.deputy = NewDeputy(o.cfg, o.deputy.mirror, o.dir, o.env()) // it has yet to learn the witnesses' time
-	o.wrong.Store(int64(2 * time.Hour))
-	eventually(t, "the relay has the wrong time", func() bool {
-		return o.deputy.act(t.Context(), &o.cfg) == nil && o.relay.Latest().Time().Sub(o.now()) > time.Hour
+	simhost.Run(t, func(t *testing.T) {
+		o := startOutage(t)
+		o.offer(o.Log, o.cfg.Witnesses)
+		o.deputy = NewDeputy(o.cfg, o.deputy.mirror, o.dir, o.env()) // it has yet to learn the witnesses' time
+		o.wrong.Store(int64(2 * time.Hour))
+		eventually(t, "the relay has the wrong time", func() bool {
+			return o.deputy.act(simhost.Context(t), &o.cfg) == nil && o.relay.Latest().Time().Sub(o.now()) > time.Hour
+		})
+		o.wrong.Store(0)
+		o.wantCurrent(o.Log.Size())
 	})
-	o.wrong.Store(0)
-	o.wantCurrent(o.Log.Size())
 }
 
 func TestADeputyIsHeededByWitnessesThatKnowOnlyARetiredKey(t *testing.T) {
-	o := startOutage(t)
-	o.retiredSignature = fmt.Sprintf("— %s %s\n", o.Log.Origin, base64.StdEncoding.EncodeToString(make([]byte, 68)))
-	n, err := new(notary).with(Config{WitnessRoots: o.cfg.WitnessRoots}, o.env())
-	ok(t, err)
-	defer n.client.CloseIdleConnections()
-	for i, w := range o.cfg.Witnesses[:3] { // too many to do without
-		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: strings.TrimPrefix(w.URL, "https://")})
-		proxy.Transport = n.client.Transport
-		strict := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			body, _ := io.ReadAll(r.Body)
-			if !bytes.Contains(body, []byte(o.retiredSignature)) {
-				w.WriteHeader(http.StatusForbidden)
-				return
-			}
-			r.Body = io.NopCloser(bytes.NewReader(body))
-			proxy.ServeHTTP(w, r)
-		}))
-		defer strict.Close()
-		o.cfg.Witnesses[i].URL = strict.URL
-	}
-	o.offer(o.Log, o.cfg.Witnesses)
-	o.passed.Store(int64(time.Hour))
-	o.wantCurrent(o.Log.Size())
+	simhost.Run(t, func(t *testing.T) {
+		o := startOutage(t)
+		o.retiredSignature = fmt.Sprintf("— %s %s\n", o.Log.Origin, base64.StdEncoding.EncodeToString(make([]byte, 68)))
+		n, err := new(notary).with(Config{WitnessRoots: o.cfg.WitnessRoots}, o.env())
+		ok(t, err)
+		defer n.client.CloseIdleConnections()
+		for i, w := range o.cfg.Witnesses[:3] { // too many to do without
+			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: strings.TrimPrefix(w.URL, "https://")})
+			proxy.Transport = n.client.Transport
+			strict := simhost.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				if !bytes.Contains(body, []byte(o.retiredSignature)) {
+					w.WriteHeader(http.StatusForbidden)
+					return
+				}
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				proxy.ServeHTTP(w, r)
+			}))
+			defer strict.Close()
+			o.cfg.Witnesses[i].URL = strict.URL
+		}
+		o.offer(o.Log, o.cfg.Witnesses)
+		o.passed.Store(int64(time.Hour))
+		o.wantCurrent(o.Log.Size())
+	})
 }

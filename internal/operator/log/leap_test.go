@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/known"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
 func TestOnlyALeapThatBothClocksShowIsExcluded(t *testing.T) {
@@ -58,50 +59,56 @@ func TestTheLogWaitsOutALeapOfTheWitnessesClocks(t *testing.T) {
 }
 
 func waitsOutALeap(t *testing.T, leap time.Duration) {
-	c, _ := startWithKeepers(t)
-	for range 2 { // so that every replica has caught up, and then sees a checkpoint published
-		c.add(1)
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		for range 2 { // so that every replica has caught up, and then sees a checkpoint published
+			c.add(1)
+			c.audit(0, 1, 2)
+		}
+		c.ahead.Store(int64(leap))
+		var adding sync.WaitGroup
+		adding.Go(func() { c.add(1) })
+		eventually(t, "a quorum has told the leader the wrong time", func() bool {
+			_, leader := c.lead()
+			right := func(w WitnessStatus) bool { return w.Time.IsZero() || time.Until(w.Time).Abs() < time.Hour }
+			return len(slices.DeleteFunc(c.status(leader).Witnesses, right)) == 5
+		})
+		time.Sleep(stragglerWait) // in which it would have published that
+		if term, _ := c.lead(); time.Until(term.Witnessed()).Abs() > time.Hour {
+			t.Error("the App, which rotates keys, has been told that it is", term.Witnessed())
+		}
+		c.ahead.Store(0)
+		adding.Wait()
 		c.audit(0, 1, 2)
-	}
-	c.ahead.Store(int64(leap))
-	var adding sync.WaitGroup
-	adding.Go(func() { c.add(1) })
-	eventually(t, "a quorum has told the leader the wrong time", func() bool {
-		_, leader := c.lead()
-		right := func(w WitnessStatus) bool { return w.Time.IsZero() || time.Until(w.Time).Abs() < time.Hour }
-		return len(slices.DeleteFunc(c.status(leader).Witnesses, right)) == 5
 	})
-	time.Sleep(stragglerWait) // in which it would have published that
-	if term, _ := c.lead(); time.Until(term.Witnessed()).Abs() > time.Hour {
-		t.Error("the App, which rotates keys, has been told that it is", term.Witnessed())
-	}
-	c.ahead.Store(0)
-	adding.Wait()
-	c.audit(0, 1, 2)
 }
 
 // The replicas' own clocks are right throughout.
 func TestKnownIssueALogThatRestartsFollowsALeapOfTheWitnessesClocks(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	c.add(1)
-	c.stop(0, 1, 2)
-	c.ahead.Store(int64(72 * time.Hour))
-	c.start(0, 1, 2)
-	c.add(1)
-	term, _ := c.lead()
-	ahead := time.Until(term.Witnessed())
-	known.Issue(t, ahead > 24*time.Hour, "the App, which rotates keys, is told a time that is %v ahead", ahead)
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		c.add(1)
+		c.stop(0, 1, 2)
+		c.ahead.Store(int64(72 * time.Hour))
+		c.start(0, 1, 2)
+		c.add(1)
+		term, _ := c.lead()
+		ahead := time.Until(term.Witnessed())
+		known.Issue(t, ahead > 24*time.Hour, "the App, which rotates keys, is told a time that is %v ahead", ahead)
+	})
 }
 
 // The replicas' clocks are an hour slow, and the witnesses' show that the log was down for another.
 func TestALogWithSlowClocksPublishesAfterAnOutage(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	c.ahead.Store(int64(time.Hour))
-	c.add(1)
-	c.audit(0, 1, 2)
-	c.stop(0, 1, 2)
-	c.ahead.Store(int64(2 * time.Hour))
-	c.start(0, 1, 2)
-	c.add(1)
-	c.audit(0, 1, 2)
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		c.ahead.Store(int64(time.Hour))
+		c.add(1)
+		c.audit(0, 1, 2)
+		c.stop(0, 1, 2)
+		c.ahead.Store(int64(2 * time.Hour))
+		c.start(0, 1, 2)
+		c.add(1)
+		c.audit(0, 1, 2)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"larchmere.example/blindlot/internal/operator/log/consensus"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
 // outrankByLostDisk has the log grow from 3 entries to 6, and then gives replica 0 a disk with 3, a tail and a higher term. Most replicas
@@ -37,30 +38,35 @@ func (c *cluster) raiseTerm(replica int, elections uint64) {
 }
 
 func TestALostDiskOutranksNoEntriesThatWitnessesKeep(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	c.outrankByLostDisk(0, 0, 1, 2)
-	c.wantAllKept()
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		c.outrankByLostDisk(0, 0, 1, 2)
+		c.wantAllKept()
+	})
 }
 
 func TestALostDiskOutranksNoEntriesThatNoWitnessKeeps(t *testing.T) {
 	for tail, all := range map[int][]int{0: {0, 1, 2}, 3: {0, 1, 2}, 4: {0, 1, 2, 3, 4}} {
 		t.Run(fmt.Sprint(len(all), " replicas and a tail of ", tail), func(t *testing.T) {
-			t.Parallel()
-			c := newClusterOf(t, len(all))
-			c.start(all...)
-			c.outrankByLostDisk(tail, all...)
-			c.wantAllKept()
+			simhost.Run(t, func(t *testing.T) {
+				c := newClusterOf(t, len(all))
+				c.start(all...)
+				c.outrankByLostDisk(tail, all...)
+				c.wantAllKept()
+			})
 		})
 	}
 }
 
 func TestALostDiskWithTheOnlyCopyBringsItsEntriesBack(t *testing.T) {
-	c := startCluster(t)
-	c.add(3)
-	putBack := c.loseTwoDisks(2, 0)
-	eventually(t, "the log has a leader without the entries", func() bool { return c.status(0).Size == 3 && c.status(1).Size == 3 })
-	c.stop(0)
-	putBack()
-	c.start(0)
-	c.wantAllKept()
+	simhost.Run(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.add(3)
+		putBack := c.loseTwoDisks(2, 0)
+		eventually(t, "the log has a leader without the entries", func() bool { return c.status(0).Size == 3 && c.status(1).Size == 3 })
+		c.stop(0)
+		putBack()
+		c.start(0)
+		c.wantAllKept()
+	})
 }

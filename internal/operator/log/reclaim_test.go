@@ -10,7 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
@@ -32,6 +31,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/checkpoint/notesign"
@@ -54,13 +54,13 @@ func startKeeper(t *testing.T, name string, seed [32]byte, dir string, ca *autho
 		Public: serve.PublicTLS{Listen: mtlstest.FreeAddr(t), Cert: tempFile(t, cert), Key: tempFile(t, key)},
 		Key:    tempFile(t, hex.AppendEncode(nil, seed[:])), Origin: log.Name(), LogKeys: []checkpoint.LogKey{log}, Quorum: quorum,
 	}
-	ok(t, ours.Create(t.Context(), cfg))
-	env := serve.NewEnv(name)
+	ok(t, ours.Create(simhost.Context(t), cfg))
+	env := simhost.NewEnv(t, name)
 	env.Log, env.Now = slog.New(slog.DiscardHandler), now
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		if err := ours.Run(t.Context(), cfg, env); err != nil {
+		if err := ours.Run(simhost.Context(t), cfg, env); err != nil {
 			t.Error(err)
 		}
 	})
@@ -72,7 +72,6 @@ func startKeeper(t *testing.T, name string, seed [32]byte, dir string, ca *autho
 // The other two know only C2SP.
 // Each request of the log's to one of the five passes through front, if there is one.
 func startWithKeepers(t *testing.T, front ...func(keeper int, next http.Handler) http.Handler) (c *cluster, dirs []string) {
-	t.Parallel()
 	c = newCluster(t)
 	ca, err := authority.New("witnesses")
 	ok(t, err)
@@ -98,9 +97,9 @@ func startWithKeepers(t *testing.T, front ...func(keeper int, next http.Handler)
 			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: listen})
 			roots := x509.NewCertPool()
 			roots.AppendCertsFromPEM(ca.CertPEM)
-			proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+			proxy.Transport = &http.Transport{DialContext: simhost.Dialer(t), TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
 			proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
-			server := httptest.NewServer(front(i, proxy))
+			server := simhost.NewServer(t, front(i, proxy))
 			t.Cleanup(server.Close)
 			mock.URL = server.URL
 		}
@@ -127,12 +126,14 @@ func (c *cluster) wantAllKept() {
 }
 
 func TestEntriesThatTwoDisksLoseComeBackFromTheWitnesses(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	c.add(3)
-	for _, lost := range []int{1, 251, 600} { // within a bundle, to its end, and over several
-		c.loseTwoDisks(lost, 0)
-		c.wantAllKept()
-	}
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		c.add(3)
+		for _, lost := range []int{1, 251, 600} { // within a bundle, to its end, and over several
+			c.loseTwoDisks(lost, 0)
+			c.wantAllKept()
+		}
+	})
 }
 
 // addTail gives a stopped replica entries that no other has, as a leader that was cut off has them.
@@ -167,27 +168,31 @@ func (c *cluster) loseTwoDisks(lost, tail int) (putBack func()) {
 
 // The two witnesses that know only C2SP fail the test if they are shown a fork.
 func TestATailThatTheLostDisksOverwroteIsNeverSigned(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	c.add(250)
-	for _, sizes := range [][2]int{{1, 10}, {2, 2}, {9, 8}} { // the tail is longer and fills a bundle, is as long, and is shorter
-		c.loseTwoDisks(sizes[0], sizes[1])
-		c.wantAllKept()
-	}
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		c.add(250)
+		for _, sizes := range [][2]int{{1, 10}, {2, 2}, {9, 8}} { // the tail is longer and fills a bundle, is as long, and is shorter
+			c.loseTwoDisks(sizes[0], sizes[1])
+			c.wantAllKept()
+		}
+	})
 }
 
 func TestALostDiskThatTurnsUpAfterAReclaimCountsAsEmpty(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	c.add(3)
-	putBack := c.loseTwoDisks(2, 0)
-	c.wantAllKept()
-	c.compact() // so that no replica can take back what it has applied
-	c.add(1)
-	c.audit(0, 1, 2)
-	c.stop(0, 1, 2)
-	putBack()
-	c.raiseTerm(0, 1<<20)
-	c.start(0, 1, 2)
-	c.wantAllKept()
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		c.add(3)
+		putBack := c.loseTwoDisks(2, 0)
+		c.wantAllKept()
+		c.compact() // so that no replica can take back what it has applied
+		c.add(1)
+		c.audit(0, 1, 2)
+		c.stop(0, 1, 2)
+		putBack()
+		c.raiseTerm(0, 1<<20)
+		c.start(0, 1, 2)
+		c.wantAllKept()
+	})
 }
 
 // startArchived is startWithKeepers for a log of so many entries, which are archived.
@@ -200,56 +205,62 @@ func startArchived(t *testing.T, entries int) (c *cluster, archive string) {
 }
 
 func TestARestoreTakesFromTheWitnessesWhatTheArchiveLacks(t *testing.T) {
-	c, archive := startArchived(t, 200)
-	c.add(100)
-	c.stop(0, 1, 2)
-	for i := range 3 {
-		c.wipe(i)
-	}
-	ok(t, c.restore(1, archive))
-	c.start(0, 1, 2)
-	c.wantAllKept()
+	simhost.Run(t, func(t *testing.T) {
+		c, archive := startArchived(t, 200)
+		c.add(100)
+		c.stop(0, 1, 2)
+		for i := range 3 {
+			c.wipe(i)
+		}
+		ok(t, c.restore(1, archive))
+		c.start(0, 1, 2)
+		c.wantAllKept()
+	})
 }
 
 // Two replicas are cut off with an entry that is committed and not cosigned, and the third is restored without it. At the
 // heal they reach the witnesses first, who cosign it, and then the restored replica, and give up their disks.
 func TestAnEntryThatIsCosignedAfterARestoreIsKept(t *testing.T) {
-	c, archive := startArchived(t, 3)
-	c.audit(0, 1, 2)
-	c.stop(0, 1, 2)
-	c.wipe(0)
-	ok(t, c.restore(0, archive))
+	simhost.Run(t, func(t *testing.T) {
+		c, archive := startArchived(t, 3)
+		c.audit(0, 1, 2)
+		c.stop(0, 1, 2)
+		c.wipe(0)
+		ok(t, c.restore(0, archive))
 
-	n, err := newNotary(c.configs[1], serve.NewEnv("cut off"))
-	ok(t, err)
-	defer n.client.CloseIdleConnections()
-	c.acked = append(c.acked, []byte("committed while cut off"))
-	_, refusals := n.tryAll(t.Context(), n.sign(loneStore(t.TempDir()), merkle.Tree{}.With(c.acked), 0))
-	if len(refusals) > 0 {
-		t.Fatal(refusals)
-	}
-	c.start(0, 1, 2)
-	c.wantAllKept()
+		n, err := newNotary(c.configs[1], simhost.NewEnv(t, "cut off"))
+		ok(t, err)
+		defer n.client.CloseIdleConnections()
+		c.acked = append(c.acked, []byte("committed while cut off"))
+		_, refusals := n.tryAll(simhost.Context(t), n.sign(loneStore(t.TempDir()), merkle.Tree{}.With(c.acked), 0))
+		if len(refusals) > 0 {
+			t.Fatal(refusals)
+		}
+		c.start(0, 1, 2)
+		c.wantAllKept()
+	})
 }
 
 func TestAWitnessThatLacksEntriesIsSentThemAgain(t *testing.T) {
-	c, dirs := startWithKeepers(t)
-	c.witnesses[5].set(refuse)
-	c.witnesses[6].set(refuse)
-	// A file stands where the folder must go, so this witness can cosign and cannot keep entries.
-	ok(t, os.WriteFile(filepath.Join(dirs[0], "parcels"), nil, 0o600))
-	term, _ := c.lead()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if term.Append(ctx, [][]byte{[]byte("entry")}, nil) == nil {
-		t.Fatal("an entry was acknowledged that one of the quorum could not keep")
-	}
-	ok(t, os.Remove(filepath.Join(dirs[0], "parcels")))
-	c.acked = [][]byte{[]byte("entry")}
-	c.audit(0, 1, 2)
-	if _, err := os.Stat(filepath.Join(dirs[0], "parcels/0")); err != nil {
-		t.Error(err)
-	}
+	simhost.Run(t, func(t *testing.T) {
+		c, dirs := startWithKeepers(t)
+		c.witnesses[5].set(refuse)
+		c.witnesses[6].set(refuse)
+		// A file stands where the folder must go, so this witness can cosign and cannot keep entries.
+		ok(t, os.WriteFile(filepath.Join(dirs[0], "parcels"), nil, 0o600))
+		term, _ := c.lead()
+		ctx, cancel := context.WithTimeout(simhost.Context(t), time.Second)
+		defer cancel()
+		if term.Append(ctx, [][]byte{[]byte("entry")}, nil) == nil {
+			t.Fatal("an entry was acknowledged that one of the quorum could not keep")
+		}
+		ok(t, os.Remove(filepath.Join(dirs[0], "parcels")))
+		c.acked = [][]byte{[]byte("entry")}
+		c.audit(0, 1, 2)
+		if _, err := os.Stat(filepath.Join(dirs[0], "parcels/0")); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func newSigners(t *testing.T) []note.Signer {
@@ -266,7 +277,7 @@ func parcelsOf(t *testing.T, signers []note.Signer, words string) (parcels [][]b
 	ok(t, err)
 	req := (&notary{origin: testOrigin, signers: signers, allSigners: signers}).sign(store, tree, 0)
 	for index := range parcel.Count(uint64(tree.Size())) {
-		data, err := req.parcel(t.Context(), index, index*tiles.Width)
+		data, err := req.parcel(simhost.Context(t), index, index*tiles.Width)
 		ok(t, err)
 		parcels = append(parcels, data)
 	}
@@ -281,36 +292,38 @@ func reclaimAfterA(t *testing.T, n *notary, upTo uint64, shelves ...[][]byte) []
 		for index, data := range parcels {
 			mux.HandleFunc(fmt.Sprint("/parcel/", index), func(w http.ResponseWriter, _ *http.Request) { w.Write(data) })
 		}
-		server := httptest.NewServer(mux)
+		server := simhost.NewServer(t, mux)
 		defer server.Close()
 		n.witnesses = append(n.witnesses, &witness{url: server.URL, direct: server.Client()})
 	}
-	return n.findLoss(t.Context(), merkle.Tree{}.With([][]byte{[]byte("a")}), upTo).entries
+	return n.findLoss(simhost.Context(t), merkle.Tree{}.With([][]byte{[]byte("a")}), upTo).entries
 }
 
 func TestOnlyEntriesThatTheLogSignedAreReclaimed(t *testing.T) {
-	t.Parallel()
-	own, retired := newSigners(t), newSigners(t)
-	swapped := parcelsOf(t, own, "a b c d")
-	swapped[0][len(swapped[0])-1] ^= 1
-	n := &notary{origin: testOrigin, signers: own, allSigners: append(retired, own...)}
-	lost := reclaimAfterA(t, n, 1000, parcelsOf(t, retired, "a b x y"), parcelsOf(t, own, "z b c d"), swapped, parcelsOf(t, own, "a b c"), parcelsOf(t, own, "a b"), nil)
-	if got := fmt.Sprintf("%s", lost); got != "[b c]" {
-		t.Errorf("it reclaims %s", got)
-	}
+	simhost.Run(t, func(t *testing.T) {
+		own, retired := newSigners(t), newSigners(t)
+		swapped := parcelsOf(t, own, "a b c d")
+		swapped[0][len(swapped[0])-1] ^= 1
+		n := &notary{origin: testOrigin, signers: own, allSigners: append(retired, own...)}
+		lost := reclaimAfterA(t, n, 1000, parcelsOf(t, retired, "a b x y"), parcelsOf(t, own, "z b c d"), swapped, parcelsOf(t, own, "a b c"), parcelsOf(t, own, "a b"), nil)
+		if got := fmt.Sprintf("%s", lost); got != "[b c]" {
+			t.Errorf("it reclaims %s", got)
+		}
+	})
 }
 
 func TestBundlesUnderARetiredKeyAreReclaimedIfAPresentOneEndsThem(t *testing.T) {
-	t.Parallel()
-	own, retired, words := newSigners(t), newSigners(t), "a"+strings.Repeat(" b", 600)
-	n, old := &notary{origin: testOrigin, signers: own}, parcelsOf(t, retired, words)
-	kept, forged := append(old[:2:2], parcelsOf(t, own, words)[2]), parcelsOf(t, retired, "a"+strings.Repeat(" x", 800))
-	if lost := reclaimAfterA(t, n, 1000, forged, kept, kept); len(lost) != 600 {
-		t.Errorf("it reclaims %d entries", len(lost))
-	}
-	if lost := reclaimAfterA(t, n, 1000, forged, old); len(lost) != 0 {
-		t.Errorf("it reclaims %d entries that no present key has signed", len(lost))
-	}
+	simhost.Run(t, func(t *testing.T) {
+		own, retired, words := newSigners(t), newSigners(t), "a"+strings.Repeat(" b", 600)
+		n, old := &notary{origin: testOrigin, signers: own}, parcelsOf(t, retired, words)
+		kept, forged := append(old[:2:2], parcelsOf(t, own, words)[2]), parcelsOf(t, retired, "a"+strings.Repeat(" x", 800))
+		if lost := reclaimAfterA(t, n, 1000, forged, kept, kept); len(lost) != 600 {
+			t.Errorf("it reclaims %d entries", len(lost))
+		}
+		if lost := reclaimAfterA(t, n, 1000, forged, old); len(lost) != 0 {
+			t.Errorf("it reclaims %d entries that no present key has signed", len(lost))
+		}
+	})
 }
 
 func TestAParcelProvesItsBundleAtEverySize(t *testing.T) {
@@ -322,7 +335,7 @@ func TestAParcelProvesItsBundleAtEverySize(t *testing.T) {
 		tree, err = store.Append(tree, [][]byte{fmt.Append(nil, size)})
 		ok(t, err)
 		for index := range parcel.Count(size + 1) {
-			data, err := n.sign(store, tree, 0).parcel(t.Context(), index, index*tiles.Width)
+			data, err := n.sign(store, tree, 0).parcel(simhost.Context(t), index, index*tiles.Width)
 			ok(t, err)
 			p, err := parcel.Parse(data)
 			ok(t, err)
@@ -338,78 +351,85 @@ func TestAParcelProvesItsBundleAtEverySize(t *testing.T) {
 
 // No witness here keeps entries or shows its checkpoint, so the tail looks like that of any crash.
 func TestKnownIssueATailIsSignedIfNoWitnessShowsWhatWasLost(t *testing.T) {
-	c := startCluster(t)
-	c.add(1)
-	c.loseTwoDisks(1, 1)
-	eventually(t, "the known issue shows: a witness is shown a fork", func() bool {
-		return slices.ContainsFunc(c.witnesses, func(w *mockWitness) bool { w.mu.Lock(); defer w.mu.Unlock(); return w.conflict })
+	simhost.Run(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.add(1)
+		c.loseTwoDisks(1, 1)
+		eventually(t, "the known issue shows: a witness is shown a fork", func() bool {
+			return slices.ContainsFunc(c.witnesses, func(w *mockWitness) bool { w.mu.Lock(); defer w.mu.Unlock(); return w.conflict })
+		})
+		c.expectFork()
+		t.Skip("expected to fail: an acknowledged entry is lost, and the log has signed another in its place")
 	})
-	c.expectFork()
-	t.Skip("expected to fail: an acknowledged entry is lost, and the log has signed another in its place")
 }
 
 func TestALogThatIsCreatedAgainByMistakeSignsNoFork(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	c.add(3)
-	c.stop(0, 1, 2)
-	for i, cfg := range c.configs {
-		c.wipe(i)
-		ok(t, Create(cfg))
-	}
-	c.start(0, 1, 2)
-	c.wantAllKept()
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		c.add(3)
+		c.stop(0, 1, 2)
+		for i, cfg := range c.configs {
+			c.wipe(i)
+			ok(t, Create(cfg))
+		}
+		c.start(0, 1, 2)
+		c.wantAllKept()
+	})
 }
 
 // Only two witnesses have the lost entry. The other five agree with the survivor, and three of them then refuse the entry for a while.
 func TestAReclaimThatFailsIsTriedAgain(t *testing.T) {
-	var refusing atomic.Bool
-	var refused atomic.Int64
-	c, _ := startWithKeepers(t, func(keeper int, next http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			body, _ := io.ReadAll(r.Body)
-			r.Body = io.NopCloser(bytes.NewReader(body))
-			if keeper >= 2 && refusing.Load() && bytes.Contains(body, []byte(testOrigin+"\n2\n")) {
-				refused.Add(1)
-				refuse(w, r)
-				return
-			}
-			next.ServeHTTP(w, r)
+	simhost.Run(t, func(t *testing.T) {
+		var refusing atomic.Bool
+		var refused atomic.Int64
+		c, _ := startWithKeepers(t, func(keeper int, next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				if keeper >= 2 && refusing.Load() && bytes.Contains(body, []byte(testOrigin+"\n2\n")) {
+					refused.Add(1)
+					refuse(w, r)
+					return
+				}
+				next.ServeHTTP(w, r)
+			})
 		})
-	})
-	c.add(1)
-	c.audit(0, 1, 2)
-	c.stop(0, 1, 2)
-	c.cosignAside("lost", 0, 2)
-	c.acked = append(c.acked, []byte("lost"))
+		c.add(1)
+		c.audit(0, 1, 2)
+		c.stop(0, 1, 2)
+		c.cosignAside("lost", 0, 2)
+		c.acked = append(c.acked, []byte("lost"))
 
-	// The survey has its quorum only once these two answer, which they do after the leader has seen the loss.
-	c.witnesses[5].set(refuse)
-	c.witnesses[6].set(refuse)
-	refusing.Store(true)
-	c.start(0, 1, 2)
-	eventually(t, "the leader has offered the entry", func() bool { return refused.Load() >= 3 })
-	c.witnesses[5].set(nil)
-	c.witnesses[6].set(nil)
-	eventually(t, "it has offered it twice more", func() bool { return refused.Load() >= 9 })
-	c.wantStopped(1, "")
-	refusing.Store(false)
-	c.wantAllKept()
+		// The survey has its quorum only once these two answer, which they do after the leader has seen the loss.
+		c.witnesses[5].set(refuse)
+		c.witnesses[6].set(refuse)
+		refusing.Store(true)
+		c.start(0, 1, 2)
+		eventually(t, "the leader has offered the entry", func() bool { return refused.Load() >= 3 })
+		c.witnesses[5].set(nil)
+		c.witnesses[6].set(nil)
+		eventually(t, "it has offered it twice more", func() bool { return refused.Load() >= 9 })
+		c.wantStopped(1, "")
+		refusing.Store(false)
+		c.wantAllKept()
+	})
 }
 
 // A quorum answers at once that it keeps nothing.
 func TestTheOnlyKeeperIsGivenTimeForItsSlowLink(t *testing.T) {
-	t.Parallel()
-	signers := newSigners(t)
-	data := parcelsOf(t, signers, "a"+strings.Repeat(" "+strings.Repeat("b", 60_000), 20))[0]
-	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Write(data[:len(data)-1])
-		w.(http.Flusher).Flush()
-		time.Sleep(witnessTimeout + time.Second)
-		w.Write(data[len(data)-1:])
-	}))
-	defer slow.Close()
-	n := &notary{origin: testOrigin, signers: signers, quorum: 2, witnesses: []*witness{{limited: true}, {limited: true}, {url: slow.URL, direct: slow.Client()}}}
-	if lost := n.findLoss(t.Context(), merkle.Tree{}.With([][]byte{[]byte("a")}), 21); len(lost.entries) != 20 {
-		t.Errorf("it reclaims %d entries", len(lost.entries))
-	}
+	simhost.Run(t, func(t *testing.T) {
+		signers := newSigners(t)
+		data := parcelsOf(t, signers, "a"+strings.Repeat(" "+strings.Repeat("b", 60_000), 20))[0]
+		slow := simhost.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Write(data[:len(data)-1])
+			w.(http.Flusher).Flush()
+			time.Sleep(witnessTimeout + time.Second)
+			w.Write(data[len(data)-1:])
+		}))
+		defer slow.Close()
+		n := &notary{origin: testOrigin, signers: signers, quorum: 2, witnesses: []*witness{{limited: true}, {limited: true}, {url: slow.URL, direct: slow.Client()}}}
+		if lost := n.findLoss(simhost.Context(t), merkle.Tree{}.With([][]byte{[]byte("a")}), 21); len(lost.entries) != 20 {
+			t.Errorf("it reclaims %d entries", len(lost.entries))
+		}
+	})
 }

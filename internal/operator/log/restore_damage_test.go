@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
 func TestARestoreTakesFromTheWitnessesWhatHasRottedInTheArchive(t *testing.T) {
@@ -23,25 +23,27 @@ func TestARestoreTakesFromTheWitnessesWhatHasRottedInTheArchive(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, dir := startArchived(t, 600)
-			c.stop(0, 1, 2)
-			for i := range 3 {
-				c.wipe(i)
-			}
-			path := filepath.Join(dir, rot.file)
-			data, err := os.ReadFile(path)
-			ok(t, err)
-			ok(t, os.Remove(path))
-			if rot.at != nil {
-				data[rot.at(data)] ^= 1
-				ok(t, os.WriteFile(path, data, 0o600))
-			}
-			a, err := OpenArchiveToRestore(dir)
-			ok(t, err)
-			_, err = Restore(t.Context(), c.configs[0], serve.NewEnv("restore"), a, new(counter))
-			ok(t, err)
-			c.start(0, 1, 2)
-			c.wantAllKept()
+			simhost.Run(t, func(t *testing.T) {
+				c, dir := startArchived(t, 600)
+				c.stop(0, 1, 2)
+				for i := range 3 {
+					c.wipe(i)
+				}
+				path := filepath.Join(dir, rot.file)
+				data, err := os.ReadFile(path)
+				ok(t, err)
+				ok(t, os.Remove(path))
+				if rot.at != nil {
+					data[rot.at(data)] ^= 1
+					ok(t, os.WriteFile(path, data, 0o600))
+				}
+				a, err := OpenArchiveToRestore(dir)
+				ok(t, err)
+				_, err = Restore(simhost.Context(t), c.configs[0], simhost.NewEnv(t, "restore"), a, new(counter))
+				ok(t, err)
+				c.start(0, 1, 2)
+				c.wantAllKept()
+			})
 		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
 func TestReplacedMachinesThatReturnTogetherStop(t *testing.T) {
@@ -52,26 +53,28 @@ func restoreOnSuccessors(t *testing.T, prefix string, before, generation uint64)
 			return true
 		}
 		c.acked = append(c.acked[:3], slices.Concat(replicasMark, term.Replicas()))
-		return term.Append(t.Context(), c.acked[3:], nil) == nil
+		return term.Append(simhost.Context(t), c.acked[3:], nil) == nil
 	})
 	return c, predecessors
 }
 
 func predecessorsStop(t *testing.T, prefix string, before, generation uint64) {
-	c, predecessors := restoreOnSuccessors(t, prefix, before, generation)
-	defer c.stop(0, 1, 2)
-	ended := make(chan error, len(predecessors))
-	for i, cfg := range predecessors {
-		p := c.run(cfg, i)
-		defer func() { p.cancel(); <-p.done }()
-		go func() { <-p.done; ended <- p.err }()
-	}
-	eventually(t, "most of the old machines have stopped", func() bool { return len(ended) >= 2 })
-	if err := <-ended; !errors.Is(err, consensus.ErrReplaced) {
-		t.Errorf("one stopped with: %v", err)
-	}
-	c.add(1)
-	c.audit(0, 1, 2)
+	simhost.Run(t, func(t *testing.T) {
+		c, predecessors := restoreOnSuccessors(t, prefix, before, generation)
+		defer c.stop(0, 1, 2)
+		ended := make(chan error, len(predecessors))
+		for i, cfg := range predecessors {
+			p := c.run(cfg, i)
+			defer func() { p.cancel(); <-p.done }()
+			go func() { <-p.done; ended <- p.err }()
+		}
+		eventually(t, "most of the old machines have stopped", func() bool { return len(ended) >= 2 })
+		if err := <-ended; !errors.Is(err, consensus.ErrReplaced) {
+			t.Errorf("one stopped with: %v", err)
+		}
+		c.add(1)
+		c.audit(0, 1, 2)
+	})
 }
 
 // An oldMember plays the controller of dd575e06, which reads no lineup. As a leader it appends one entry.
@@ -91,34 +94,38 @@ func (m oldMember) Lead(ctx context.Context, t Term) {
 
 // journal/lost-data-that-stays.md says why no witness can prevent this.
 func TestKnownIssueReplacedMachinesOfTheLastReleaseForkTheLog(t *testing.T) {
-	c, predecessors := restoreOnSuccessors(t, "log-", 0, 1)
-	defer c.stop(0, 1, 2)
-	c.expectFork()
-	var appended atomic.Bool
-	var stopped atomic.Int64
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	for i, cfg := range predecessors {
-		env := serve.NewEnv(cfg.Name)
-		env.Log = slog.New(slog.DiscardHandler)
-		running.Go(func() {
-			defer stopped.Add(1)
-			Run(ctx, cfg, env, oldMember{member{c, i}, &appended})
-		})
-	}
-	eventually(t, "the old machines have appended or stopped", func() bool { return appended.Load() || stopped.Load() >= 2 })
-	known.Issue(t, appended.Load(), "replaced machines have an entry of their own cosigned, beside their running successors")
+	simhost.Run(t, func(t *testing.T) {
+		c, predecessors := restoreOnSuccessors(t, "log-", 0, 1)
+		defer c.stop(0, 1, 2)
+		c.expectFork()
+		var appended atomic.Bool
+		var stopped atomic.Int64
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithCancel(simhost.Context(t))
+		defer cancel()
+		for i, cfg := range predecessors {
+			env := simhost.NewEnv(t, cfg.Name)
+			env.Log = slog.New(slog.DiscardHandler)
+			running.Go(func() {
+				defer stopped.Add(1)
+				Run(ctx, cfg, env, oldMember{member{c, i}, &appended})
+			})
+		}
+		eventually(t, "the old machines have appended or stopped", func() bool { return appended.Load() || stopped.Load() >= 2 })
+		known.Issue(t, appended.Load(), "replaced machines have an entry of their own cosigned, beside their running successors")
+	})
 }
 
 func TestALeaderThatTheWitnessesHaveOutrunReclaims(t *testing.T) {
-	c, _ := startWithKeepers(t)
-	c.add(1)
-	c.audit(0, 1, 2)
-	c.cosignAside("of replicas that were cut off", 0, 5)
-	c.acked = append(c.acked, []byte("of replicas that were cut off"))
-	c.wantAllKept()
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := startWithKeepers(t)
+		c.add(1)
+		c.audit(0, 1, 2)
+		c.cosignAside("of replicas that were cut off", 0, 5)
+		c.acked = append(c.acked, []byte("of replicas that were cut off"))
+		c.wantAllKept()
+	})
 }
 
 func TestTheFirstFormatOfALineupIsStillRead(t *testing.T) {

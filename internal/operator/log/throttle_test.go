@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/note"
+
+	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
 type handlerTransport struct{ http.HandlerFunc }
@@ -79,37 +81,38 @@ func TestACosignatureEndsTheBackOff(t *testing.T) {
 }
 
 func TestTheKeyRotatesPastWitnessesThatKeepTheFirst(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	firstKey := c.logKey
-	for i, w := range c.witnesses[:3] { // too many to do without
-		strict := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-			body, _ := io.ReadAll(r.Body)
-			_, signed, _ := bytes.Cut(body, []byte("\n\n"))
-			if _, err := note.Open(signed, note.VerifierList(firstKey)); err != nil {
-				rw.WriteHeader(http.StatusForbidden)
-				return
-			}
-			r.Body = io.NopCloser(bytes.NewReader(body))
-			w.ServeHTTP(rw, r)
-		}))
-		t.Cleanup(strict.Close)
-		c.configs[0].Witnesses[i].URL = strict.URL // the replicas share the list
-	}
-	c.start(0, 1, 2)
-	c.add(1)
-	c.stop(0, 1, 2)
-	secondFiles, secondKey := newSigningKey(t)
-	for i := range c.configs {
-		cfg := &c.configs[i]
-		cfg.SigningKeys, cfg.WitnessOnlyKeys = secondFiles, append(cfg.SigningKeys[:1:1], cfg.SigningKeys[0], secondFiles[0])
-	}
-	c.logKey = secondKey
-	c.start(0, 1, 2)
-	c.add(1)
-	c.audit(0, 1, 2)
-	_, published, _ := c.get(0, "/log/checkpoint")
-	if _, err := note.Open(published, note.VerifierList(firstKey)); err == nil {
-		t.Error("the first key still signs what is published")
-	}
+	simhost.Run(t, func(t *testing.T) {
+		c := newCluster(t)
+		firstKey := c.logKey
+		for i, w := range c.witnesses[:3] { // too many to do without
+			strict := simhost.NewServer(t, http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				_, signed, _ := bytes.Cut(body, []byte("\n\n"))
+				if _, err := note.Open(signed, note.VerifierList(firstKey)); err != nil {
+					rw.WriteHeader(http.StatusForbidden)
+					return
+				}
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				w.ServeHTTP(rw, r)
+			}))
+			t.Cleanup(strict.Close)
+			c.configs[0].Witnesses[i].URL = strict.URL // the replicas share the list
+		}
+		c.start(0, 1, 2)
+		c.add(1)
+		c.stop(0, 1, 2)
+		secondFiles, secondKey := newSigningKey(t)
+		for i := range c.configs {
+			cfg := &c.configs[i]
+			cfg.SigningKeys, cfg.WitnessOnlyKeys = secondFiles, append(cfg.SigningKeys[:1:1], cfg.SigningKeys[0], secondFiles[0])
+		}
+		c.logKey = secondKey
+		c.start(0, 1, 2)
+		c.add(1)
+		c.audit(0, 1, 2)
+		_, published, _ := c.get(0, "/log/checkpoint")
+		if _, err := note.Open(published, note.VerifierList(firstKey)); err == nil {
+			t.Error("the first key still signs what is published")
+		}
+	})
 }

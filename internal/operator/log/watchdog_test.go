@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -16,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
@@ -29,19 +29,23 @@ func TestALeaderGivesWayThoughTheWitnessesAreFar(t *testing.T) {
 
 // Even one cosignature takes longer than that, and the log has no tail.
 func TestAnIdleLeaderGivesWayThoughTheWitnessesAreFar(t *testing.T) {
-	c, cut := startFarFromWitnesses(t, 800*time.Millisecond)
-	c.audit(0, 1, 2)
-	_, leader := c.lead()
-	cut[leader].Store(true)
-	eventually(t, "another replica leads", func() bool { _, now := c.lead(); return now != leader })
+	simhost.Run(t, func(t *testing.T) {
+		c, cut := startFarFromWitnesses(t, 800*time.Millisecond)
+		c.audit(0, 1, 2)
+		_, leader := c.lead()
+		cut[leader].Store(true)
+		eventually(t, "another replica leads", func() bool { _, now := c.lead(); return now != leader })
+	})
 }
 
 func testGivingWay(t *testing.T, roundTrip time.Duration) {
-	c, cut := startFarFromWitnesses(t, roundTrip)
-	_, leader := c.lead()
-	cut[leader].Store(true)
-	c.add(1)
-	c.audit(0, 1, 2)
+	simhost.Run(t, func(t *testing.T) {
+		c, cut := startFarFromWitnesses(t, roundTrip)
+		_, leader := c.lead()
+		cut[leader].Store(true)
+		c.add(1)
+		c.audit(0, 1, 2)
+	})
 }
 
 // startFarFromWitnesses starts a log of one entry, each of whose replicas can be cut off from the witnesses.
@@ -57,12 +61,11 @@ func startFarFromWitnesses(t *testing.T, roundTrip time.Duration) (*cluster, *[3
 
 // startBehind starts a log of one entry, and calls front before each request of a replica's to a witness.
 func startBehind(t *testing.T, front func(c *cluster, replica int, r *http.Request)) *cluster {
-	t.Parallel()
 	c := newCluster(t)
 	for i := range c.configs {
 		c.configs[i].Witnesses = slices.Clone(c.configs[i].Witnesses)
 		for j, w := range c.witnesses {
-			s := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			s := simhost.NewServer(t, http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 				front(c, i, r)
 				w.ServeHTTP(rw, r)
 			}))
@@ -77,73 +80,79 @@ func startBehind(t *testing.T, front func(c *cluster, replica int, r *http.Reque
 
 // The witnesses' disks are slow: they fail the leader until a follower asks too, and then cosign for both.
 func TestALeaderKeepsTheLeadOverWitnessesThatAreOnlySlow(t *testing.T) {
-	var slow, tried atomic.Bool
-	c := startBehind(t, func(c *cluster, replica int, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		if !slow.Load() {
-			return
-		}
-		if s := c.status(replica); s.Leader == s.Name {
-			if !tried.Load() {
-				panic(http.ErrAbortHandler)
+	simhost.Run(t, func(t *testing.T) {
+		var slow, tried atomic.Bool
+		c := startBehind(t, func(c *cluster, replica int, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if !slow.Load() {
+				return
 			}
-			return
-		}
-		for tried.Store(true); c.status(replica).Cosigned < 2 && sleep.For(r.Context(), 20*time.Millisecond) == nil; {
+			if s := c.status(replica); s.Leader == s.Name {
+				if !tried.Load() {
+					panic(http.ErrAbortHandler)
+				}
+				return
+			}
+			for tried.Store(true); c.status(replica).Cosigned < 2 && sleep.For(r.Context(), 20*time.Millisecond) == nil; {
+			}
+		})
+		c.audit(0, 1, 2)
+		slow.Store(true)
+		c.add(1)
+		time.Sleep(trialWait)
+		for i, p := range c.running {
+			families, err := p.env.Metrics.Gather()
+			ok(t, err)
+			for _, f := range families {
+				if f.GetName() == "blindlot_log_handovers_total" && f.Metric[0].GetCounter().GetValue() > 0 {
+					t.Errorf("replica %d has handed over", i)
+				}
+			}
 		}
 	})
-	c.audit(0, 1, 2)
-	slow.Store(true)
-	c.add(1)
-	time.Sleep(trialWait)
-	for i, p := range c.running {
-		families, err := p.env.Metrics.Gather()
-		ok(t, err)
-		for _, f := range families {
-			if f.GetName() == "blindlot_log_handovers_total" && f.Metric[0].GetCounter().GetValue() > 0 {
-				t.Errorf("replica %d has handed over", i)
-			}
-		}
-	}
 }
 
 func TestNoPeerCanDoBetterWhileTheWitnessesAreDown(t *testing.T) {
-	c := startCluster(t)
-	c.add(1)
-	term, leader := c.lead()
-	var asked atomic.Int64
-	for _, w := range c.witnesses {
-		w.set(func(w http.ResponseWriter, _ *http.Request) {
-			asked.Add(1)
-			w.WriteHeader(http.StatusInternalServerError)
+	simhost.Run(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.add(1)
+		term, leader := c.lead()
+		var asked atomic.Int64
+		for _, w := range c.witnesses {
+			w.set(func(w http.ResponseWriter, _ *http.Request) {
+				asked.Add(1)
+				w.WriteHeader(http.StatusInternalServerError)
+			})
+		}
+		go term.Append(simhost.Context(t), [][]byte{[]byte("a revocation")}, nil)
+		eventually(t, "the leader has found the witnesses down", func() bool { return asked.Load() > 7 })
+		peer := c.party.Identity(mtls.Log, c.configs[leader].Name).HTTPClient(mtls.Log)
+		defer peer.CloseIdleConnections()
+		var s standing
+		eventually(t, "a peer says how it stands", func() bool {
+			return serve.GetJSON(simhost.Context(t), peer, "https://"+c.configs[(leader+1)%3].Listen+standingPath+"?witnesses", &s) == nil
 		})
-	}
-	go term.Append(t.Context(), [][]byte{[]byte("a revocation")}, nil)
-	eventually(t, "the leader has found the witnesses down", func() bool { return asked.Load() > 7 })
-	peer := c.party.Identity(mtls.Log, c.configs[leader].Name).HTTPClient(mtls.Log)
-	defer peer.CloseIdleConnections()
-	var s standing
-	eventually(t, "a peer says how it stands", func() bool {
-		return serve.GetJSON(t.Context(), peer, "https://"+c.configs[(leader+1)%3].Listen+standingPath+"?witnesses", &s) == nil
+		if s.Witnessed {
+			t.Error("it claims that the witnesses cosign for it")
+		}
 	})
-	if s.Witnessed {
-		t.Error("it claims that the witnesses cosign for it")
-	}
 }
 
 func TestAPeerThatHasAppliedNothingClaimsNoWitnesses(t *testing.T) {
-	c := startCluster(t)
-	_, leader := c.lead()
-	peer := c.party.Identity(mtls.Log, c.configs[leader].Name).HTTPClient(mtls.Log)
-	defer peer.CloseIdleConnections()
-	var s standing
-	eventually(t, "a peer says how it stands", func() bool {
-		return serve.GetJSON(t.Context(), peer, "https://"+c.configs[(leader+1)%3].Listen+standingPath+"?witnesses", &s) == nil
+	simhost.Run(t, func(t *testing.T) {
+		c := startCluster(t)
+		_, leader := c.lead()
+		peer := c.party.Identity(mtls.Log, c.configs[leader].Name).HTTPClient(mtls.Log)
+		defer peer.CloseIdleConnections()
+		var s standing
+		eventually(t, "a peer says how it stands", func() bool {
+			return serve.GetJSON(simhost.Context(t), peer, "https://"+c.configs[(leader+1)%3].Listen+standingPath+"?witnesses", &s) == nil
+		})
+		if s.Witnessed {
+			t.Error("it claims that the witnesses cosign for it, and has asked none")
+		}
 	})
-	if s.Witnessed {
-		t.Error("it claims that the witnesses cosign for it, and has asked none")
-	}
 }
 
 // keepCalling has a machine call every replica but one, until the test ends.
@@ -151,35 +160,39 @@ func (c *cluster) keepCalling(t *testing.T, role mtls.Role, name string, except 
 	client := c.party.Identity(role, name).HTTPClient(mtls.Log)
 	t.Cleanup(client.CloseIdleConnections)
 	go func() {
-		for i := 0; sleep.For(t.Context(), 100*time.Millisecond) == nil; i++ {
+		for i := 0; sleep.For(simhost.Context(t), 100*time.Millisecond) == nil; i++ {
 			if i%3 != except {
-				serve.Get(t.Context(), client, "https://"+c.configs[i%3].Listen+"/v1/control/call")
+				serve.Get(simhost.Context(t), client, "https://"+c.configs[i%3].Listen+"/v1/control/call")
 			}
 		}
 	}()
 }
 
 func TestALeaderThatMissesHalfOfTheGatewaysKnowsItAndGivesWay(t *testing.T) {
-	c := startCluster(t)
-	c.add(1)
-	term, deaf := c.lead()
-	c.keepCalling(t, mtls.Gateway, "near", -1)
-	c.keepCalling(t, mtls.Gateway, "far", deaf)
-	eventually(t, "the leader knows that it is outheard", term.Outheard)
-	eventually(t, "another replica leads", func() bool { _, leader := c.lead(); return leader != deaf })
-	if next, _ := c.lead(); next.Outheard() {
-		t.Error("the leader that hears all is outheard")
-	}
+	simhost.Run(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.add(1)
+		term, deaf := c.lead()
+		c.keepCalling(t, mtls.Gateway, "near", -1)
+		c.keepCalling(t, mtls.Gateway, "far", deaf)
+		eventually(t, "the leader knows that it is outheard", term.Outheard)
+		eventually(t, "another replica leads", func() bool { _, leader := c.lead(); return leader != deaf })
+		if next, _ := c.lead(); next.Outheard() {
+			t.Error("the leader that hears all is outheard")
+		}
+	})
 }
 
 func TestALeaderThatHearsNoPlatformGivesWay(t *testing.T) {
-	c := startCluster(t)
-	c.add(1)
-	_, deaf := c.lead()
-	c.keepCalling(t, mtls.Platform, "platform", deaf)
-	eventually(t, "another replica leads", func() bool { _, leader := c.lead(); return leader != deaf })
-	c.add(1)
-	c.audit(0, 1, 2)
+	simhost.Run(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.add(1)
+		_, deaf := c.lead()
+		c.keepCalling(t, mtls.Platform, "platform", deaf)
+		eventually(t, "another replica leads", func() bool { _, leader := c.lead(); return leader != deaf })
+		c.add(1)
+		c.audit(0, 1, 2)
+	})
 }
 
 func TestWhoOuthearsWhom(t *testing.T) {
@@ -205,7 +218,7 @@ func TestWhoOuthearsWhom(t *testing.T) {
 // stall stops a replica's loop, as a write to a hung disk does, until the returned function is called.
 func stall(t *testing.T, r *replica) (release func()) {
 	hung, released := make(chan struct{}), make(chan struct{})
-	go r.call(t.Context(), func() error { close(hung); <-released; return nil })
+	go r.call(simhost.Context(t), func() error { close(hung); <-released; return nil })
 	<-hung
 	release = sync.OnceFunc(func() { close(released) })
 	t.Cleanup(release)
@@ -215,27 +228,29 @@ func stall(t *testing.T, r *replica) (release func()) {
 func TestEntriesAreLoggedWhileOneDiskHangs(t *testing.T) {
 	for name, follows := range map[string]bool{"the leader's": false, "a follower's": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t)
-			c.add(1)
-			old, sick := c.lead()
-			r := old.(*term).replica
-			eventually(t, "the replica has its part", func() bool {
-				if follows {
-					r.resign(t.Context())
+			simhost.Run(t, func(t *testing.T) {
+				c := startCluster(t)
+				c.add(1)
+				old, sick := c.lead()
+				r := old.(*term).replica
+				eventually(t, "the replica has its part", func() bool {
+					if follows {
+						r.resign(simhost.Context(t))
+					}
+					_, leader := c.lead()
+					return follows == (leader != sick)
+				})
+				release := stall(t, r)
+				<-old.(*term).ctx.Done()
+				c.add(tiles.Width)
+				eventually(t, "it says that it is not ready", func() bool { return strings.Contains(c.status(sick).Problem, "hangs") })
+				if _, _, header := c.get(sick, "/log/checkpoint"); header.Get("Blindlot-Stale") == "" {
+					t.Error("it passes its checkpoint off as the newest")
 				}
-				_, leader := c.lead()
-				return follows == (leader != sick)
+				c.add(3)
+				release()
+				c.audit(0, 1, 2)
 			})
-			release := stall(t, r)
-			<-old.(*term).ctx.Done()
-			c.add(tiles.Width)
-			eventually(t, "it says that it is not ready", func() bool { return strings.Contains(c.status(sick).Problem, "hangs") })
-			if _, _, header := c.get(sick, "/log/checkpoint"); header.Get("Blindlot-Stale") == "" {
-				t.Error("it passes its checkpoint off as the newest")
-			}
-			c.add(3)
-			release()
-			c.audit(0, 1, 2)
 		})
 	}
 }
@@ -250,20 +265,21 @@ func TestAReplicaThatAppliesNothingIsBehind(t *testing.T) {
 }
 
 func TestFiveReplicasBearALossAndAnEmptyDiskTogether(t *testing.T) {
-	t.Parallel()
-	c := newClusterOf(t, 5)
-	c.start(0, 1, 2, 3, 4)
-	c.add(300)
-	_, lost := c.lead()
-	c.stop(lost)
-	for step := 1; step < 5; step++ {
-		i := (lost + step) % 5
-		c.stop(i)
-		c.add(2)
-		ok(t, os.RemoveAll(c.dir(i)))
-		c.start(i)
-		c.audit(i)
-	}
-	c.start(lost)
-	c.audit(0, 1, 2, 3, 4)
+	simhost.Run(t, func(t *testing.T) {
+		c := newClusterOf(t, 5)
+		c.start(0, 1, 2, 3, 4)
+		c.add(300)
+		_, lost := c.lead()
+		c.stop(lost)
+		for step := 1; step < 5; step++ {
+			i := (lost + step) % 5
+			c.stop(i)
+			c.add(2)
+			ok(t, os.RemoveAll(c.dir(i)))
+			c.start(i)
+			c.audit(i)
+		}
+		c.start(lost)
+		c.audit(0, 1, 2, 3, 4)
+	})
 }

@@ -31,9 +31,9 @@ func TestAnImageThatWasOnlyCheckedAgainRestartsNoSoundNode(t *testing.T) {
 	}
 }
 
-func TestANodeThatCannotHearOfKillsFrontsNoModelServer(t *testing.T) {
-	n := &node{model: &modelServers{servers: make([]*server, 1)}, refused: make(chan error, 1)}
-	n.heard(launch.Health{Ready: true})
+func TestANodeThatKnowsNoFormerNodesIsRefused(t *testing.T) {
+	n := &node{refused: make(chan error, 1)}
+	n.heard(launch.Health{Ready: true, HearsOfKills: true})
 	if n.started.Load() || len(n.refused) == 0 || !errors.Is(<-n.refused, errTooOld) {
 		t.Error("the node was not refused")
 	}

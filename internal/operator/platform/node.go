@@ -30,8 +30,6 @@ type node struct {
 	// These are closed in this order, or all at once by an exit. A node has left once it no longer needs its address, and vacated once it
 	// does not need its model servers either. Only a node on standby is loaded before it is seated, and one that is discarded never is.
 	loaded, seated, left, vacated, exited chan struct{}
-	// awaitsSeat is closed once the node has said that it will not listen before it is told to.
-	awaitsSeat chan struct{}
 
 	// refused tells why the platform ends the node.
 	refused chan error
@@ -139,7 +137,7 @@ func (s *seat) launch(ctx context.Context, image *Image, b *standby) (_ *node, e
 func (s *seat) newNode(image *Image) *node {
 	return &node{
 		seat: s, image: image, refused: make(chan error, 1), loaded: make(chan struct{}), seated: make(chan struct{}),
-		left: make(chan struct{}), vacated: make(chan struct{}), exited: make(chan struct{}), awaitsSeat: make(chan struct{}),
+		left: make(chan struct{}), vacated: make(chan struct{}), exited: make(chan struct{}),
 	}
 }
 

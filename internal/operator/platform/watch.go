@@ -28,8 +28,8 @@ const (
 	lastWords = time.Second
 )
 
-// errTooOld refuses a node that would blame some question when its model server is killed.
-var errTooOld = errors.New("its release is too old to front a model server: roll out a newer one")
+// errTooOld refuses a node from before release 3c689641, which would not share the seat's address with a former node.
+var errTooOld = errors.New("its release is too old for this platform: roll out a node of release 3c689641 or later")
 
 // refuse has the node's watch end it. The first reason counts.
 func (n *node) refuse(reason error) {
@@ -44,9 +44,6 @@ func (n *node) heard(health launch.Health) {
 	n.open.Store(health.Open > 0)
 	n.halves.yielded.Store(uint64(health.Engine.Yielded))
 	n.obeyed.Store(max(n.obeyed.Load(), health.Obeyed))
-	if health.AwaitsSeat && !isClosed(n.awaitsSeat) {
-		close(n.awaitsSeat)
-	}
 	if health.Loaded && !isClosed(n.loaded) {
 		if err := n.checkLoaded(); err != nil {
 			n.refuse(err)
@@ -54,7 +51,7 @@ func (n *node) heard(health launch.Health) {
 		}
 		close(n.loaded)
 	}
-	if health.Ready && len(n.model.servers) > 0 && !health.HearsOfKills { // a node that is still starting says nothing
+	if health.Ready && health.Obeyed == 0 { // every node is told of the former ones before it gets the seat
 		n.refuse(errTooOld)
 		return
 	}
@@ -111,14 +108,13 @@ func (n *node) watch(ctx context.Context) error {
 	poll, renewed := time.NewTimer(startingPollEvery), time.Now()
 	defer poll.Stop()
 	nudge(n.wake) // The orders may have changed during the launch.
-	for awaitsSeat, loaded := n.awaitsSeat, n.loaded; ; {
+	if !isClosed(n.loaded) {
+		n.address.Lend() // The node does not listen before it is told to.
+	}
+	for loaded := n.loaded; ; {
 		select {
-		case <-awaitsSeat:
-			if awaitsSeat = nil; !isClosed(loaded) {
-				n.address.Lend()
-			}
 		case <-loaded:
-			awaitsSeat, loaded = nil, nil
+			loaded = nil
 			n.reclaimAddress(n)
 			_ = n.guest.TakeSeat() // a node that has gone shows as exited
 		case <-ctx.Done():

@@ -110,15 +110,14 @@ func (c *Call) ending(e Ending) draw.Ending {
 	}
 }
 
-// Err returns the error for the app, given the steering alarm as the question's Record left it.
-func (e Ending) Err(alarm draw.Alarm) error {
+// Err returns the error for the app, given the steering alarm as the question's Record left it. A claim of overload cannot be
+// told from a lie, so it hides no alarm. A wary device rules out an outage before it names a seat, so only an Unavailable after that is suspect.
+func (r Record) Err(e Ending, alarm draw.Alarm) error {
 	switch failure := e.Failure; {
 	case failure == nil:
 		return nil
-	case e.NoSignIn || errors.Is(failure, errStranded):
-		return failure
-	case alarm.Raised() && (failure.Code == Unavailable || failure.Code == Busy):
-		// A claim of overload cannot be told from a lie, so it must not choose the code.
+	case alarm.Raised() && !e.NoSignIn && !errors.Is(failure, errStranded) &&
+		(failure.Code == Busy || failure.Code == Unavailable && r.seating.Warned && r.How == draw.Unanswered):
 		return Errorf(SteeringSuspected, "many questions have gone unanswered, this one as %w: %w", failure.Code, failure.Err)
 	default:
 		return failure

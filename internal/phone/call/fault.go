@@ -215,14 +215,12 @@ func gatewayFault(need question.Need, head *framed.Response, content []byte) que
 		return fault(cause, Unavailable, veiled{"the gateway would not pass the question on", p})
 	case p.Code == problem.TokenSpent:
 		return fault(cause, Unavailable, veiled{"the token is spent, and the node has no answer for it", p})
-	case p.Code == problem.TokenExpired:
-		f := fault(cause, Unavailable, p)
-		f.Expired = true
-		return f
 	case cause == question.Busy || cause == question.Overloaded:
 		return fault(cause, Busy, p)
 	default:
-		return fault(cause, Unavailable, p)
+		f := fault(cause, Unavailable, p)
+		f.Expired, f.Outage = p.Code == problem.TokenExpired, p.Code == problem.LedgerUnavailable
+		return f
 	}
 }
 

@@ -354,7 +354,7 @@ func (c *Call) fail(now Time, id question.ID, fault question.Fault) {
 		c.device.routes.noteOverload(now, now.Wall)
 	}
 	// Only a device with several questions in flight asks often enough to raise the steering alarm in one burst.
-	outage := fault.Outage && c.goal == question.Answer && c.machine.Misses() > 1
+	outage := fault.Outage && c.goal == question.Answer && max(c.machine.Misses(), c.machine.Attempts()) > 1
 	if (outage || fault.Cause == question.Busy && c.machine.Attempts() > 1) && c.device.asking > 1 {
 		c.device.routes.short = now.Wall
 	}

@@ -51,7 +51,7 @@ func Redraws(st *device.State) int { return max(0, st.Draws.Budget/draw.Unit+st.
 // before each draw, so that an outage of the issuers or the ledger fails its questions where that raises no alarm.
 func wary(st *device.State) bool {
 	last := draw.Pick{Pool: st.Draws.LastPool(), Daily: true}
-	return max(st.Draws.In(last.Pool).Alarm.Run, st.Draws.In(last.Account()).Alarm.Run) >= draw.AlarmRun/2
+	return st.Draws.In(last.Pool).Alarm.Wary() || st.Draws.In(last.Account()).Alarm.Wary()
 }
 
 // Heard is what the app has read of an answer that is still open.

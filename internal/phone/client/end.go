@@ -48,7 +48,7 @@ func (a *asking) end(cause error, e call.Ending) error {
 			a.reopen(draw.Settled)
 		}
 	}
-	return e.Err(alarm)
+	return record.Err(e, alarm)
 }
 
 // recordEnd stores a call's end, puts its unused tokens back, and returns the steering alarm.

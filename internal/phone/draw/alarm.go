@@ -29,6 +29,9 @@ type Alarm struct {
 // Raised reports whether steering is suspected.
 func (a *Alarm) Raised() bool { return a.Run >= AlarmRun || a.Score >= alarmScore }
 
+// Wary reports whether the alarm is raised, or its run is halfway there.
+func (a *Alarm) Wary() bool { return a.Run >= AlarmRun/2 || a.Raised() }
+
 func (a *Alarm) unanswered() {
 	a.Run = min(a.Run+1, AlarmRun)
 	a.Score = min(a.Score+failureWeight, maxScore)

@@ -111,6 +111,8 @@ type Seating struct {
 	Continues bool
 	// Crowded, with Kind None, reports that the device has no room to remember another chat of the question's sender.
 	Crowded bool
+	// Warned reports that the question is no retry, and took its seat while that pool's alarm was wary.
+	Warned bool
 	// Heard is for the caller to set before End, if part of an answer has reached the app.
 	Heard bool
 

@@ -50,7 +50,7 @@ type Fault struct {
 	Expired bool
 	// Superseded says that the question's view has a later key in use than the token's.
 	Superseded bool
-	// Outage says that the relay has no gateway that could take a question, as when the whole ledger is down.
+	// Outage says that the relay has no gateway in order, or the gateway no ledger. It may hold back a draw, and excuses none.
 	Outage bool
 	// Behind says that the server's view is cosigned, and older than the device's.
 	Behind bool

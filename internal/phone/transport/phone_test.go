@@ -14,14 +14,18 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/fronttest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/wire/outer"
 )
+
+func TestMain(m *testing.M) { simhost.Main(m) }
 
 // A phone is a Transport on a network that the test controls. Round trips are shown by what arrives while the
 // network lets nothing else through, and never by timing.
 type phone struct {
 	*Transport
-	t *testing.T
+	t       *testing.T
+	network func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	tcpHangs   atomic.Bool // no TCP dial ends
 	udpBlocked atomic.Bool // every datagram is lost
@@ -36,10 +40,17 @@ type phone struct {
 }
 
 func newPhone(t *testing.T, party *fronttest.Party) *phone {
-	p := &phone{t: t}
+	p := &phone{t: t, network: simhost.Dialer(t)}
 	p.Transport = New(Config{Roots: party.Roots, Dial: p.dial, Now: func() time.Time { return time.Now().Add(time.Duration(p.slept.Load())) }})
 	t.Cleanup(p.Close)
 	return p
+}
+
+// standard returns net/http's transport, on the test's network.
+func standard(t *testing.T, party *fronttest.Party) *http.Transport {
+	via := NewStandard(party.Roots)
+	via.DialContext = simhost.Dialer(t)
+	return via
 }
 
 func (p *phone) dial(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -48,10 +59,10 @@ func (p *phone) dial(ctx context.Context, network, addr string) (net.Conn, error
 		if p.tcpHangs.Load() {
 			<-ctx.Done()
 		}
-		return dialer.DialContext(ctx, network, addr)
+		return p.network(ctx, network, addr)
 	}
 	p.udpDials.Add(1)
-	socket, err := dialer.DialContext(ctx, network, addr)
+	socket, err := p.network(ctx, network, addr)
 	return &lossy{Conn: socket, phone: p}, err
 }
 

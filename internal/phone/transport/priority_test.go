@@ -5,28 +5,30 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot/internal/testkit/fronttest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // This rests on quic-go's padding its first datagram to exactly the size that it is given.
 func TestARelayReadsThePriorityBeforeTheHandshake(t *testing.T) {
-	t.Parallel()
-	party := fronttest.NewParty(t)
-	for want := range refusal.Begun + 1 {
-		for _, o := range []Options{{QUIC: true}, urgent, {Urgent: true, AcceptPush: true}} {
-			r, p := party.Start(t), newPhone(t, party)
-			r.Starved.Store(true)
-			if !o.AcceptPush {
-				p.getTicket(r)
-			}
-			p.tcpHangs.Store(true)
-			o.Priority = want
-			result := p.try(get(t.Context(), r.URL("/v1/view"), o))
-			if got := r.Hello.Load(); got == nil || *got != want {
-				t.Errorf("with %+v the relay read %v, and the phone got %v", o, got, result.err)
+	simhost.Run(t, func(t *testing.T) {
+		party := fronttest.NewParty(t)
+		for want := range refusal.Begun + 1 {
+			for _, o := range []Options{{QUIC: true}, urgent, {Urgent: true, AcceptPush: true}} {
+				r, p := party.Start(t), newPhone(t, party)
+				r.Starved.Store(true)
+				if !o.AcceptPush {
+					p.getTicket(r)
+				}
+				p.tcpHangs.Store(true)
+				o.Priority = want
+				result := p.try(get(t.Context(), r.URL("/v1/view"), o))
+				if got := r.Hello.Load(); got == nil || *got != want {
+					t.Errorf("with %+v the relay read %v, and the phone got %v", o, got, result.err)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestARelayReadsBeforeATCPHandshakeThatWorkHasBegun(t *testing.T) {

@@ -20,13 +20,14 @@ import (
 
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/testkit/fronttest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // stock starts net/http's server, and a phone that trusts it.
 func stock(t *testing.T, config *tls.Config, h http.HandlerFunc) (*httptest.Server, *phone, *url.URL) {
-	server := httptest.NewUnstartedServer(h)
+	server := simhost.NewUnstartedServer(t, h)
 	server.TLS = config
 	server.StartTLS()
 	t.Cleanup(server.Close)
@@ -42,149 +43,155 @@ func echo(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestAStockServerIsServedOnOneConnectionAndLeavesNoTicket(t *testing.T) {
-	t.Parallel()
-	_, p, u := stock(t, &tls.Config{CurvePreferences: []tls.CurveID{tls.X25519}}, func(w http.ResponseWriter, r *http.Request) {
-		if r.UserAgent() != UserAgent || r.TLS.DidResume {
-			w.WriteHeader(http.StatusForbidden)
+	simhost.Run(t, func(t *testing.T) {
+		_, p, u := stock(t, &tls.Config{CurvePreferences: []tls.CurveID{tls.X25519}}, func(w http.ResponseWriter, r *http.Request) {
+			if r.UserAgent() != UserAgent || r.TLS.DidResume {
+				w.WriteHeader(http.StatusForbidden)
+			}
+			echo(w, r)
+		})
+		for _, size := range []int{0, 1, recordSize - 600, recordSize, 1 << 20} {
+			body := random(size)
+			p.try(post(t.Context(), u, bytes.NewReader(body), Options{})).want(t, body)
+			p.try(post(t.Context(), u, streamed(body), Options{})).want(t, body)
 		}
-		echo(w, r)
+		if p.tcpDials.Load() != 1 || p.tickets() != 0 {
+			t.Errorf("%d connections, and %d tickets", p.tcpDials.Load(), p.tickets())
+		}
 	})
-	for _, size := range []int{0, 1, recordSize - 600, recordSize, 1 << 20} {
-		body := random(size)
-		p.try(post(t.Context(), u, bytes.NewReader(body), Options{})).want(t, body)
-		p.try(post(t.Context(), u, streamed(body), Options{})).want(t, body)
-	}
-	if p.tcpDials.Load() != 1 || p.tickets() != 0 {
-		t.Errorf("%d connections, and %d tickets", p.tcpDials.Load(), p.tickets())
-	}
 }
 
 func TestAProxyCarriesEverythingOverTCP(t *testing.T) {
-	t.Parallel()
-	party := fronttest.NewParty(t)
-	r, p := party.Start(t), newPhone(t, party)
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if req.Method != http.MethodConnect || req.Host != r.Addr || req.Header.Get("Proxy-Authorization") != "Basic YTpi" {
-			w.WriteHeader(http.StatusProxyAuthRequired)
-			return
+	simhost.Run(t, func(t *testing.T) {
+		party := fronttest.NewParty(t)
+		r, p := party.Start(t), newPhone(t, party)
+		proxy := simhost.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			if req.Method != http.MethodConnect || req.Host != r.Addr || req.Header.Get("Proxy-Authorization") != "Basic YTpi" {
+				w.WriteHeader(http.StatusProxyAuthRequired)
+				return
+			}
+			far, _ := r.Socket("tcp")
+			near, _, _ := http.NewResponseController(w).Hijack()
+			defer far.Close()
+			io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
+			go io.Copy(near, far)
+			io.Copy(far, near)
+		}))
+		defer proxy.Close()
+		via, _ := url.Parse(proxy.URL)
+		p.config.Proxy = http.ProxyURL(via)
+		view := get(t.Context(), r.URL("/v1/view?size=3"), Options{Urgent: true, AcceptPush: true})
+		if got := p.try(view); !Unsent(got.err) || !strings.Contains(got.err.Error(), "407") {
+			t.Errorf("with no password: %v", got.err)
 		}
-		far, _ := r.Socket("tcp")
-		near, _, _ := http.NewResponseController(w).Hijack()
-		defer far.Close()
-		io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
-		go io.Copy(near, far)
-		io.Copy(far, near)
-	}))
-	defer proxy.Close()
-	via, _ := url.Parse(proxy.URL)
-	p.config.Proxy = http.ProxyURL(via)
-	view := get(t.Context(), r.URL("/v1/view?size=3"), Options{Urgent: true, AcceptPush: true})
-	if got := p.try(view); !Unsent(got.err) || !strings.Contains(got.err.Error(), "407") {
-		t.Errorf("with no password: %v", got.err)
-	}
-	via.User = url.UserPassword("a", "b")
-	p.try(view).want(t, fronttest.View(3))
-	if p.udpDials.Load() > 0 {
-		t.Error("the phone went round its proxy")
-	}
+		via.User = url.UserPassword("a", "b")
+		p.try(view).want(t, fronttest.View(3))
+		if p.udpDials.Load() > 0 {
+			t.Error("the phone went round its proxy")
+		}
+	})
 }
 
 func TestABodyFollowsABriefRequestOnItsConnection(t *testing.T) {
-	t.Parallel()
-	party := fronttest.NewParty(t)
-	r, p := party.Start(t), newPhone(t, party)
-	p.Connect(t.Context(), r.URL(""))
-	eventually(t, func() bool { return p.tickets() == 1 })
-	for _, cancelled := range []bool{false, true} {
-		brief := p.start(post(t.Context(), r.URL(outer.Path), strings.NewReader("bundle"), Options{Urgent: true, Brief: true}))
-		bundle := <-r.Exchanges
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		body, tail := io.Pipe()
-		question := p.start(post(ctx, r.URL(outer.Path), body, urgent))
-		io.WriteString(tail, "early ")
-		if cancelled {
-			cancel()
-			if got := <-question; !errors.Is(got.err, context.Canceled) {
-				t.Fatal(got.err)
+	simhost.Run(t, func(t *testing.T) {
+		party := fronttest.NewParty(t)
+		r, p := party.Start(t), newPhone(t, party)
+		p.Connect(t.Context(), r.URL(""))
+		eventually(t, func() bool { return p.tickets() == 1 })
+		for _, cancelled := range []bool{false, true} {
+			brief := p.start(post(t.Context(), r.URL(outer.Path), strings.NewReader("bundle"), Options{Urgent: true, Brief: true}))
+			bundle := <-r.Exchanges
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			body, tail := io.Pipe()
+			question := p.start(post(ctx, r.URL(outer.Path), body, urgent))
+			io.WriteString(tail, "early ")
+			if cancelled {
+				cancel()
+				if got := <-question; !errors.Is(got.err, context.Canceled) {
+					t.Fatal(got.err)
+				}
+			}
+			bundle.Send(nil, bundle.Body, true)
+			(<-brief).want(t, []byte("bundle"))
+			if !cancelled {
+				io.WriteString(tail, "key")
+				tail.Close()
+				e := <-r.Exchanges
+				e.Send(nil, e.Body, true)
+				(<-question).want(t, []byte("early key"))
 			}
 		}
-		bundle.Send(nil, bundle.Body, true)
-		(<-brief).want(t, []byte("bundle"))
-		if !cancelled {
-			io.WriteString(tail, "key")
-			tail.Close()
-			e := <-r.Exchanges
-			e.Send(nil, e.Body, true)
-			(<-question).want(t, []byte("early key"))
+		if p.tcpDials.Load() != 1 || p.udpDials.Load() != 0 || p.Connected(r.URL("")) {
+			t.Errorf("%d TCP and %d UDP dials", p.tcpDials.Load(), p.udpDials.Load())
 		}
-	}
-	if p.tcpDials.Load() != 1 || p.udpDials.Load() != 0 || p.Connected(r.URL("")) {
-		t.Errorf("%d TCP and %d UDP dials", p.tcpDials.Load(), p.udpDials.Load())
-	}
+	})
 }
 
 func TestEachPieceOfABodyLeavesAtOnceAndHeartbeatsComeMeanwhile(t *testing.T) {
-	t.Parallel()
-	party := fronttest.NewParty(t)
-	r := party.Start(t)
-	r.Echo(t)
-	for name, via := range map[string]http.RoundTripper{"ours": newPhone(t, party), "net/http": NewStandard(party.Roots)} {
-		for _, o := range []Options{urgent, {}} {
-			var beats atomic.Int64
-			o.Heartbeat = func() { beats.Add(1) }
-			body, tail := io.Pipe()
-			go func() {
-				io.WriteString(tail, "early ")
-				eventually(t, func() bool { return beats.Load() >= 3 })
-				io.WriteString(tail, "key")
-				tail.Close()
-			}()
-			resp, err := via.RoundTrip(post(t.Context(), r.URL(outer.Path), body, o))
-			if err != nil {
-				t.Fatal(err)
+	simhost.Run(t, func(t *testing.T) {
+		party := fronttest.NewParty(t)
+		r := party.Start(t)
+		r.Echo(t)
+		for name, via := range map[string]http.RoundTripper{"ours": newPhone(t, party), "net/http": standard(t, party)} {
+			for _, o := range []Options{urgent, {}} {
+				var beats atomic.Int64
+				o.Heartbeat = func() { beats.Add(1) }
+				body, tail := io.Pipe()
+				go func() {
+					io.WriteString(tail, "early ")
+					eventually(t, func() bool { return beats.Load() >= 3 })
+					io.WriteString(tail, "key")
+					tail.Close()
+				}()
+				resp, err := via.RoundTrip(post(t.Context(), r.URL(outer.Path), body, o))
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got, err := io.ReadAll(resp.Body); string(got) != "early key" {
+					t.Errorf("%s: %q, %v", name, got, err)
+				}
+				resp.Body.Close()
 			}
-			if got, err := io.ReadAll(resp.Body); string(got) != "early key" {
-				t.Errorf("%s: %q, %v", name, got, err)
-			}
-			resp.Body.Close()
 		}
-	}
+	})
 }
 
 func TestOnlyAHarmlessRequestIsRepeatedWhenAKeptConnectionHasDied(t *testing.T) {
-	t.Parallel()
-	var drop atomic.Bool
-	_, p, u := stock(t, nil, func(w http.ResponseWriter, r *http.Request) {
-		if drop.Swap(false) {
-			panic(http.ErrAbortHandler)
+	simhost.Run(t, func(t *testing.T) {
+		var drop atomic.Bool
+		_, p, u := stock(t, nil, func(w http.ResponseWriter, r *http.Request) {
+			if drop.Swap(false) {
+				panic(http.ErrAbortHandler)
+			}
+			echo(w, r)
+		})
+		for _, brief := range []bool{true, false} {
+			p.try(get(t.Context(), u, Options{})).want(t, nil)
+			drop.Store(true)
+			got := p.try(post(t.Context(), u, streamed([]byte("once")), Options{Brief: brief}))
+			if repeated := string(got.body) == "once"; repeated != brief || Unsent(got.err) {
+				t.Errorf("brief %v: %q, %v", brief, got.body, got.err)
+			}
 		}
-		echo(w, r)
 	})
-	for _, brief := range []bool{true, false} {
-		p.try(get(t.Context(), u, Options{})).want(t, nil)
-		drop.Store(true)
-		got := p.try(post(t.Context(), u, streamed([]byte("once")), Options{Brief: brief}))
-		if repeated := string(got.body) == "once"; repeated != brief || Unsent(got.err) {
-			t.Errorf("brief %v: %q, %v", brief, got.body, got.err)
-		}
-	}
 }
 
 func TestAConnectionEndsWithItsServerOrItsTime(t *testing.T) {
-	t.Parallel()
-	server, p, u := stock(t, nil, echo)
-	p.try(get(t.Context(), u, Options{})).want(t, nil)
-	if !p.Connected(u) {
-		t.Fatal("no connection was kept")
-	}
-	server.CloseClientConnections()
-	eventually(t, func() bool { return !p.Connected(u) })
-	p.try(get(t.Context(), u, Options{})).want(t, nil)
-	p.slept.Add(int64(2 * timing.PhoneIdleTCP))
-	if p.Connected(u) {
-		t.Error("a connection outlasted the phone's sleep")
-	}
+	simhost.Run(t, func(t *testing.T) {
+		server, p, u := stock(t, nil, echo)
+		p.try(get(t.Context(), u, Options{})).want(t, nil)
+		if !p.Connected(u) {
+			t.Fatal("no connection was kept")
+		}
+		server.CloseClientConnections()
+		eventually(t, func() bool { return !p.Connected(u) })
+		p.try(get(t.Context(), u, Options{})).want(t, nil)
+		p.slept.Add(int64(2 * timing.PhoneIdleTCP))
+		if p.Connected(u) {
+			t.Error("a connection outlasted the phone's sleep")
+		}
+	})
 }
 
 type closeCounter struct {
@@ -195,49 +202,51 @@ type closeCounter struct {
 func (c *closeCounter) Close() error { c.closed.Add(1); return nil }
 
 func TestABodyIsClosedOnceAndItsFaultsAreReported(t *testing.T) {
-	t.Parallel()
-	_, p, u := stock(t, nil, echo)
-	errDisk := errors.New("disk")
-	for name, c := range map[string]struct {
-		body   io.Reader
-		length int64
-		scheme string
-		want   string
-	}{
-		"good":      {body: strings.NewReader("abc"), length: 3},
-		"short":     {body: strings.NewReader("abc"), length: 4, want: "stated 4 bytes"},
-		"long":      {body: strings.NewReader("abc"), length: 2, want: "stated 2 bytes"},
-		"failing":   {body: iotest.ErrReader(errDisk), want: "disk"},
-		"not https": {body: strings.NewReader("abc"), scheme: "http", want: "not an https URL"},
-	} {
-		body := &closeCounter{Reader: c.body}
-		req := post(t.Context(), u, body, Options{})
-		req.ContentLength = c.length
-		if c.scheme != "" {
-			req.URL.Scheme = c.scheme
+	simhost.Run(t, func(t *testing.T) {
+		_, p, u := stock(t, nil, echo)
+		errDisk := errors.New("disk")
+		for name, c := range map[string]struct {
+			body   io.Reader
+			length int64
+			scheme string
+			want   string
+		}{
+			"good":      {body: strings.NewReader("abc"), length: 3},
+			"short":     {body: strings.NewReader("abc"), length: 4, want: "stated 4 bytes"},
+			"long":      {body: strings.NewReader("abc"), length: 2, want: "stated 2 bytes"},
+			"failing":   {body: iotest.ErrReader(errDisk), want: "disk"},
+			"not https": {body: strings.NewReader("abc"), scheme: "http", want: "not an https URL"},
+		} {
+			body := &closeCounter{Reader: c.body}
+			req := post(t.Context(), u, body, Options{})
+			req.ContentLength = c.length
+			if c.scheme != "" {
+				req.URL.Scheme = c.scheme
+			}
+			got := p.try(req)
+			if (got.err == nil) != (c.want == "") || got.err != nil && !strings.Contains(got.err.Error(), c.want) {
+				t.Errorf("%s: %v", name, got.err)
+			}
+			eventually(t, func() bool { return body.closed.Load() == 1 })
 		}
-		got := p.try(req)
-		if (got.err == nil) != (c.want == "") || got.err != nil && !strings.Contains(got.err.Error(), c.want) {
-			t.Errorf("%s: %v", name, got.err)
-		}
-		eventually(t, func() bool { return body.closed.Load() == 1 })
-	}
+	})
 }
 
 func TestARefusalInTheMiddleOfAnUploadIsRead(t *testing.T) {
-	t.Parallel()
-	party := fronttest.NewParty(t)
-	r := party.Start(t)
-	for _, o := range []Options{urgent, {}} {
-		p := newPhone(t, party)
-		body, tail := io.Pipe()
-		req := post(t.Context(), r.URL(outer.Path), body, o)
-		req.ContentLength = hop.MaxRequest + 1
-		if got := p.try(req); got.err != nil || got.StatusCode != http.StatusRequestEntityTooLarge {
-			t.Fatalf("%+v", got)
+	simhost.Run(t, func(t *testing.T) {
+		party := fronttest.NewParty(t)
+		r := party.Start(t)
+		for _, o := range []Options{urgent, {}} {
+			p := newPhone(t, party)
+			body, tail := io.Pipe()
+			req := post(t.Context(), r.URL(outer.Path), body, o)
+			req.ContentLength = hop.MaxRequest + 1
+			if got := p.try(req); got.err != nil || got.StatusCode != http.StatusRequestEntityTooLarge {
+				t.Fatalf("%+v", got)
+			}
+			eventually(t, func() bool { _, err := tail.Write([]byte("x")); return err != nil })
 		}
-		eventually(t, func() bool { _, err := tail.Write([]byte("x")); return err != nil })
-	}
+	})
 }
 
 // canned is a channel whose server sends fixed bytes.
@@ -297,47 +306,49 @@ func finalBody(sent string) []byte {
 }
 
 func TestBytesAfterAResponseAreNotTakenForTheNext(t *testing.T) {
-	t.Parallel()
-	conns := make(chan net.Conn, 2)
-	_, p, u := stock(t, nil, func(w http.ResponseWriter, _ *http.Request) {
-		conn, _, _ := http.NewResponseController(w).Hijack()
-		conns <- conn
-		io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\naHTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nb")
+	simhost.Run(t, func(t *testing.T) {
+		conns := make(chan net.Conn, 2)
+		_, p, u := stock(t, nil, func(w http.ResponseWriter, _ *http.Request) {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			conns <- conn
+			io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\naHTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nb")
+		})
+		for range 2 {
+			p.try(get(t.Context(), u, Options{})).want(t, []byte("a"))
+			defer (<-conns).Close()
+		}
 	})
-	for range 2 {
-		p.try(get(t.Context(), u, Options{})).want(t, []byte("a"))
-		defer (<-conns).Close()
-	}
 }
 
 // A QUIC connection that fails at once may leave the pool before TCP is connected.
 func TestTheStandbyIsKeptUnlessTheNetworkHasChanged(t *testing.T) {
-	t.Parallel()
-	party := fronttest.NewParty(t)
-	r := party.Start(t, func(r *fronttest.Relay) { r.TCPOnly = true })
-	for _, changed := range []bool{false, true} {
-		p := newPhone(t, party)
-		pooled := func() int {
-			p.Transport.mu.Lock()
-			defer p.Transport.mu.Unlock()
-			p.prune()
-			return len(p.conns)
-		}
-		p.config.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			if network == "udp" {
-				return nil, net.ErrClosed
+	simhost.Run(t, func(t *testing.T) {
+		party := fronttest.NewParty(t)
+		r := party.Start(t, func(r *fronttest.Relay) { r.TCPOnly = true })
+		for _, changed := range []bool{false, true} {
+			p := newPhone(t, party)
+			pooled := func() int {
+				p.Transport.mu.Lock()
+				defer p.Transport.mu.Unlock()
+				p.prune()
+				return len(p.conns)
 			}
-			for pooled() > 0 {
-				time.Sleep(time.Millisecond)
+			p.config.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if network == "udp" {
+					return nil, net.ErrClosed
+				}
+				for pooled() > 0 {
+					time.Sleep(time.Millisecond)
+				}
+				if changed {
+					p.NetworkChanged()
+				}
+				return p.dial(ctx, network, addr)
 			}
-			if changed {
-				p.NetworkChanged()
+			p.try(get(t.Context(), r.URL("/v1/view"), urgent)).want(t, fronttest.View(0))
+			if ticket, kept := p.tickets() == 1, p.Connected(r.URL("")); ticket == changed || kept == changed {
+				t.Errorf("network changed %v: has a ticket %v, and a connection %v", changed, ticket, kept)
 			}
-			return p.dial(ctx, network, addr)
 		}
-		p.try(get(t.Context(), r.URL("/v1/view"), urgent)).want(t, fronttest.View(0))
-		if ticket, kept := p.tickets() == 1, p.Connected(r.URL("")); ticket == changed || kept == changed {
-			t.Errorf("network changed %v: has a ticket %v, and a connection %v", changed, ticket, kept)
-		}
-	}
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
 func TestTripsFollowASlowSpellAtOnceAndForgetItSlowly(t *testing.T) {
@@ -46,21 +48,22 @@ func TestTripsGoWithWhatIsKeptAndEndWithTheNetwork(t *testing.T) {
 }
 
 func TestAHandshakeOrAnAckIsTheFirstSign(t *testing.T) {
-	t.Parallel()
-	var acks, signs atomic.Int32
-	_, p, u := stock(t, nil, func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Expect") != "" {
-			acks.Add(1)
+	simhost.Run(t, func(t *testing.T) {
+		var acks, signs atomic.Int32
+		_, p, u := stock(t, nil, func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Expect") != "" {
+				acks.Add(1)
+			}
+			echo(w, r)
+		})
+		for i := range int32(3) {
+			body := random(100)
+			req := post(t.Context(), u, bytes.NewReader(body), Options{Heartbeat: func() { signs.Add(1) }})
+			AskAck(req.Header)
+			p.try(req).want(t, body)
+			if signs.Load() != i+1 || acks.Load() != i {
+				t.Fatalf("%d requests asked for %d acks, and had %d signs", i+1, acks.Load(), signs.Load())
+			}
 		}
-		echo(w, r)
 	})
-	for i := range int32(3) {
-		body := random(100)
-		req := post(t.Context(), u, bytes.NewReader(body), Options{Heartbeat: func() { signs.Add(1) }})
-		AskAck(req.Header)
-		p.try(req).want(t, body)
-		if signs.Load() != i+1 || acks.Load() != i {
-			t.Fatalf("%d requests asked for %d acks, and had %d signs", i+1, acks.Load(), signs.Load())
-		}
-	}
 }

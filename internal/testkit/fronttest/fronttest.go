@@ -20,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/relay/tickets"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/refusal"
@@ -74,11 +75,13 @@ type Relay struct {
 	Source atomic.Pointer[netip.Addr]
 	// Stop stops the relay, and waits for it.
 	Stop func()
+
+	dial func(ctx context.Context, network, addr string) (net.Conn, error)
 }
 
-// Start runs a relay until the test ends. Each of adjust may change it first.
+// Start runs a relay until the test ends, on its machine if package simhost has given it one. Each of adjust may change it first.
 func (p *Party) Start(t testing.TB, adjust ...func(*Relay)) *Relay {
-	r := &Relay{Addr: mtlstest.FreeAddr(t), Exchanges: make(chan *Exchange, 64)}
+	r := &Relay{Addr: mtlstest.FreeAddr(t), Exchanges: make(chan *Exchange, 64), dial: simhost.Dialer(t)}
 	r.Server = &front.Server{OHTTP: r.accept, Other: http.HandlerFunc(serveView), Views: r, Gate: r}
 	r.SetHost(r.Addr)
 	for _, f := range adjust {
@@ -86,7 +89,7 @@ func (p *Party) Start(t testing.TB, adjust ...func(*Relay)) *Relay {
 	}
 	config := &tls.Config{Certificates: []tls.Certificate{p.cert}, MinVersion: tls.VersionTLS13}
 	p.Keys.Configure(config)
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancel(context.WithoutCancel(simhost.Context(t)))
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -99,14 +102,20 @@ func (p *Party) Start(t testing.TB, adjust ...func(*Relay)) *Relay {
 		<-done
 	}
 	t.Cleanup(r.Stop)
-	for !t.Failed() {
-		if c, err := tls.Dial("tcp", r.Addr, &tls.Config{RootCAs: p.Roots, MinVersion: tls.VersionTLS13}); err == nil {
-			_ = c.Close()
-			break
-		}
+	for !t.Failed() && r.handshake(ctx, p.Roots) != nil {
 		time.Sleep(time.Millisecond)
 	}
 	return r
+}
+
+func (r *Relay) handshake(ctx context.Context, roots *x509.CertPool) error {
+	socket, err := r.Socket("tcp")
+	if err != nil {
+		return err
+	}
+	conn := tls.Client(socket, &tls.Config{ServerName: r.URL("").Hostname(), RootCAs: roots, MinVersion: tls.VersionTLS13})
+	defer conn.Close()
+	return conn.HandshakeContext(ctx)
 }
 
 // URL returns the address of a path at r.
@@ -116,7 +125,9 @@ func (r *Relay) URL(path string) *url.URL {
 }
 
 // Socket dials r.
-func (r *Relay) Socket(network string) (net.Conn, error) { return net.Dial(network, r.Addr) }
+func (r *Relay) Socket(network string) (net.Conn, error) {
+	return r.dial(context.Background(), network, r.Addr)
+}
 
 func serveView(w http.ResponseWriter, req *http.Request) {
 	size, _ := strconv.ParseUint(req.URL.Query().Get("size"), 10, 64) // none is 0

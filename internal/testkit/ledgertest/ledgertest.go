@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
 // A Cluster is shards numbered from 0, with digest key 0.
@@ -81,8 +82,8 @@ func StartSized(t testing.TB, party *mtlstest.Party, manifests ledger.Log, sizes
 
 // Start starts a stopped replica.
 func (r *Replica) Start() {
-	ctx, stop := context.WithCancel(context.Background())
-	env, ended := serve.NewEnv(r.Config.Name), make(chan error, 1)
+	env, ended := simhost.NewEnv(r.t, r.Config.Name), make(chan error, 1)
+	ctx, stop := context.WithCancel(env.Background())
 	env.Log = slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("server", r.Config.Name)
 	r.env, r.stop, r.ended = env, stop, ended
 	cfg, manifests := r.Config, r.Manifests

@@ -26,6 +26,7 @@ type tap struct {
 	// These are under the World's lock.
 	state     []byte // the server's latest notice
 	listening bool
+	holding   bool // later notices are not passed on
 	callers   map[*caller]struct{}
 }
 
@@ -64,8 +65,16 @@ func (w *World) startTap(s *Server, role, callers mtls.Role, decide Tap) *tap {
 	return t
 }
 
+// HoldNotices keeps a tapped server's later notices from its callers, which go on treating it as they do now.
+func (s *Server) HoldNotices() {
+	s.world.change(func() { s.current.tap.holding = true })
+}
+
 func (t *tap) announce(state []byte) (first bool) {
 	t.world.change(func() {
+		if t.holding {
+			return
+		}
 		first, t.state = t.state == nil, bytes.Clone(state)
 		for c := range t.callers {
 			c.Notify(nil, state)

@@ -37,7 +37,6 @@ type Boot struct {
 	// Standby says that the seat's last node still has the address. The node gets its engine ready, and then calls Host.AwaitSeat.
 	Standby bool `json:"standby,omitempty"`
 	// AwaitSeat asks the same of a node that has the seat, so that a former node can listen at the address while this one loads.
-	// A node of an earlier release ignores it, so the platform waits for Health.AwaitsSeat before it lends the address.
 	AwaitSeat bool `json:"await_seat,omitempty"`
 	// Late are the servers that the platform launches only once the last node has freed their devices. The node starts without them.
 	Late Servers `json:"late,omitempty"`
@@ -55,7 +54,7 @@ type Health struct {
 	Ready bool `json:"ready"`
 	// Vacated says that a stopping node no longer needs its address or its model server, so that the next can start.
 	Vacated bool `json:"vacated,omitzero"`
-	// AwaitsSeat says that the node obeys Boot.AwaitSeat.
+	// AwaitsSeat says that the node obeys Boot.AwaitSeat. Only platforms of release 3c689641 read it.
 	AwaitsSeat bool `json:"awaits_seat,omitzero"`
 	// Loaded says that the node has its engine ready, and waits for the seat's address.
 	Loaded bool `json:"loaded,omitzero"`
@@ -77,8 +76,8 @@ type Health struct {
 	Slots  int `json:"slots,omitzero"`
 	Busy   int `json:"busy,omitzero"`
 	Queued int `json:"queued,omitzero"`
-	// HearsOfKills says that the node reads the message that its model server was killed. A platform
-	// refuses a node that fronts a model server and does not say so.
+	// HearsOfKills says that the node reads the message that its model server was killed.
+	// Only platforms of release 3c689641 read it.
 	HearsOfKills bool `json:"hears_of_kills,omitzero"`
 	// Engine is zero unless the node fronts a model.
 	Engine EngineHealth `json:"engine,omitzero"`

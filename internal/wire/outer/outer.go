@@ -37,12 +37,10 @@ var mediaTypes = [...]struct{ request, response string }{
 
 // ModeOf returns the mode that a request's media type names.
 func ModeOf(requestType string) (Mode, bool) {
-	for m := range mediaTypes {
-		if mediaTypes[m].request == requestType {
-			return Mode(m), true
-		}
+	if requestType == Chunked.RequestType() {
+		return Chunked, true
 	}
-	return 0, false
+	return Plain, requestType == Plain.RequestType()
 }
 
 // RequestType returns the media type of a request.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"flag"
 	"runtime"
 	"strings"
@@ -110,11 +111,11 @@ func TestASeedFixesItsSchedule(t *testing.T) {
 	}
 }
 
-func TestAHelloOfTheLastReleaseIsUnderstood(t *testing.T) {
+func TestAHelloWithoutACheckpointIsRefusedAsTooOld(t *testing.T) {
 	for _, runs := range []*[MostReplicas]uint64{nil, {}} {
 		want := Hello{Term: 4, Last: Position{Term: 4, Index: 9}}
 		wire := Message{From: 1, To: 2, FromRun: 3, Runs: runs, Hello: &want}.Marshal()
-		if m, err := ParseMessage(wire[:len(wire)-binary.Size(want.Cosigned)]); err != nil || *m.Hello != want {
+		if m, err := ParseMessage(wire[:len(wire)-binary.Size(want.Cosigned)]); !errors.Is(err, errTooShort) {
 			t.Errorf("got %+v, %v", m.Hello, err)
 		}
 	}

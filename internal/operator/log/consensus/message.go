@@ -31,7 +31,7 @@ type Hello struct {
 	Ask         bool   // a Hello is wanted in return
 	Term        uint64
 	Last        Position
-	Cosigned    checkpoint.Tree // of the newest checkpoint up to Last. Release dd575e06 sends none
+	Cosigned    checkpoint.Tree // of the newest checkpoint up to Last
 }
 
 // Three replicas speak version 1. Five speak version 2, which has Runs after the header.
@@ -78,6 +78,8 @@ func (m Message) Marshal() (b []byte) {
 	return b
 }
 
+var errTooShort = errors.New("the message is too short: upgrade its sender to release 3c689641 first")
+
 // ParseMessage is the inverse of Marshal.
 func ParseMessage(b []byte) (Message, error) {
 	var h header
@@ -96,12 +98,9 @@ func ParseMessage(b []byte) (Message, error) {
 		fields = append(fields, m.helloFields()...)
 	}
 	for _, field := range fields {
-		if _, optional := field.(*checkpoint.Tree); optional && n == len(b) {
-			break
-		}
 		size, err := binary.Decode(b[n:], binary.BigEndian, field)
 		if err != nil {
-			return Message{}, err
+			return Message{}, errTooShort
 		}
 		n += size
 	}

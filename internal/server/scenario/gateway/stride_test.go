@@ -9,13 +9,9 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
-	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/nodeid"
-	"larchmere.example/blindlot/internal/wire/nodestate"
-	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -197,62 +193,6 @@ func TestHeartbeatsKeepTheSizeAndPaceOfTheLastRelease(t *testing.T) {
 				c.t.Fatalf("a question of %v got heartbeats at %v", call.sentAt, times)
 			}
 		}
-	})
-}
-
-// A deaf receiver passes over its request.
-type deaf struct{}
-
-func (deaf) Data(*link.Batch, []byte, bool)     {}
-func (deaf) Drained(*link.Batch)                {}
-func (deaf) Closed(*link.Batch, *problem.Error) {}
-
-// Seat 0 is a stand-in. It first beats as today's node does, and then as one of 68e117b. journal/bugs/heartbeats-show-the-release.md says why this is left.
-func TestKnownIssueARelayTellsAnOldNodeByItsHeartbeats(t *testing.T) {
-	const watched = 20 * time.Second
-	simulateCell(t, 0, func(c *cell) {
-		c.engine = thinks(time.Minute)
-		var askers [cellSeats][]asker
-		for _, a := range c.askers() {
-			askers[a.seat] = append(askers[a.seat], a)
-		}
-		gaps := make(chan time.Duration, 1)
-		beat := func(s link.Stream) link.Receiver {
-			go func() {
-				gap := <-gaps
-				for range watched / gap {
-					time.Sleep(gap)
-					b := link.Batch{Paced: true}
-					s.Send(&b, make([]byte, 296), false)
-					b.Flush()
-				}
-			}()
-			return deaf{}
-		}
-		state := nodestate.State{Serving: true, Bundle: c.Node(0).Bundle(), Keys: []nodeid.KeyID{nodeid.KeyIDOf(c.Node(0).Quote().HPKEKey)}}
-		defer c.impersonate(link.Options{Accept: beat}, func(l *link.Link) {
-			l.Notify(nil, state.Append(nil))
-			_ = l.Run()
-		})()
-		// fewer returns how many fewer heartbeats the relay sees from seat 0 than from a real node.
-		fewer := func(realSeat attest.Seat, gap time.Duration) int {
-			c.watch(5 * time.Second)
-			gaps <- gap
-			c.sendAll([]asker{askers[0][realSeat], askers[realSeat][0]}, question)
-			var beats [cellSeats]int
-			for _, s := range only(c.watch(watched), func(s sighting) bool { return s.kind == dataFrame }) {
-				beats[s.seat]++
-			}
-			if beats[0] < int(watched/timing.NodeHeartbeat) {
-				c.t.Fatalf("the relay saw %v heartbeats", beats)
-			}
-			return beats[realSeat] - beats[0]
-		}
-		if n := fewer(1, 270*time.Millisecond); n < -1 || n > 1 {
-			c.t.Fatalf("at today's pace the stand-in's heartbeats were %d fewer", n)
-		}
-		n := fewer(2, 290*time.Millisecond)
-		known.Issue(c.t, n > 2, "in %v the relay saw %d fewer heartbeats from the old node", watched, n)
 	})
 }
 
