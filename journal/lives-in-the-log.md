@@ -118,3 +118,9 @@ A second reader of these changes restored three things:
 `TestAShardThatStaysStoppedCostsTwentySeconds` failed 5 of 12 runs in the same way. In the three traced, the key changed after about 13 s, and the overruns were questions that began 18 or 19 s after the stop and took 1.6 to 3.9 s.
 The sum cannot be 20 s for a phone with no reserve: a stop of 10 s must cost no key, a view may be 5 s old, and the visit's two pauses hide the account. Such a phone pays that visit whenever it next asks, even an hour later.
 So the test now demands the new key within 15 s, which it did not before, and from then on excuses one answer of up to 4.5 s for each phone. Its threshold of 1 s and its limit of 20 s stand for all others.
+That answer must have needed only one token. The two stories that had raised their threshold to 4.5 s for every answer now use the same narrow excuse.
+
+**Two keys in one question.** `42fc31ba` had also dropped three stories, without a word. Two of them pass 16 of 16 runs, and are back. The third, a break beside a shard that stays stopped, failed 8 of 16:
+a question spends three tokens under the first key, and its fourth under the second, on the stopped shard. The third key then finds it with none left. The story of a shard that is cut from the log met the same 14 times in 60 runs.
+This is open, and the third story is its expected failure. In both stories such a question is asked again, and must still be answered within the 20 s.
+Spending only two tokens under the first key would keep one for each later key, and double the share of questions that wait for a stopped shard. That was not tried.

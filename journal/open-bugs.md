@@ -17,6 +17,8 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A slow downlink loses its answer | None. `held.AnAnswerIsKeptWhileItsPhoneIsStillFetchingIt` shows what is mended | [The rest of a fix](full-memories.md) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
+| Two keys in one question | `scenario.AQuestionRunsOutOfTokensAcrossTwoKeys`, in `controller` | [Not tried](lives-in-the-log.md) |
+| Waits of over 10 s after a break | **None.** Six calls showed it in soaks | [Not tried, and one not traced](promise-check.md) |
 | A planned stop loses tokens under way | `ledger.APlannedStopLosesTheTokensThatAreUnderWay` | [Not built](lives-in-the-log.md#tests-that-were-replaced) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases), and [a fix that costs too much](senders-seats.md#the-retry-of-a-dropped-answer) |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |

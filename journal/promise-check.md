@@ -135,9 +135,9 @@ The price is that those questions fail at their deadline. If only some shards br
 **A silent issuer holds a visit.** The five late calls came from two phones with no token. By the code, a visit lasts until every issuer has failed, so refusals from the sound ones leave the phone waiting for the paused one.
 One visit began before the break. The other began just after it, and may have met the new refusal. This is open. Ending a visit at `stale-key`, and asking again after `ledger-unavailable`, were not tried.
 
-**Two more waits are open.** The last run's late phone sent the dead key's token three times in half a second, then paused twice for 5 s, and was answered 14 s after the shard's return. The cause of those pauses was not traced.
+**Two more waits.** The last run's late phone sent the dead key's token three times in half a second, then paused twice for 5 s, and was answered 14 s after the shard's return. The cause of those pauses was not traced.
 And `TestAShardThatStaysStoppedCostsTwentySeconds` failed 8 of 16 runs on `4d8680fd`, and 3 of 12 without the issuers' fix, by up to 2.5 s. In four traces the key changed after 13 s, and waiting phones were answered by 18.2 s.
-Each overrun was a new question that took 2 to 3 s with one attempt, which fits the random pauses of a phone with no reserve.
+Each overrun was a new question that took 2 to 3 s with one attempt, which fits the random pauses of a phone with no reserve. The test [now counts that visit apart](lives-in-the-log.md).
 
 **Receipts gave nobody too much.** Accounts sent each batch to three issuers that were cut off from each other, while ledger replicas paused, stopped and crashed. None of 1,672 got over its quota of 96, of which 475 met replicas of both releases in life 0.
 A false refund needs every claimant of a receipt to be refused, and then every reader of its seal, although all readers share one owner. But copies that arrive together are each charged, which left accounts as few as 32 tokens. Sent in turn, they left at least 84.

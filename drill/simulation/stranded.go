@@ -24,7 +24,7 @@ func (o *operator) adviseIfStranded(u *user) {
 		return
 	}
 	if err := fleet.Await(returnTime, func() error {
-		if q := u.chat(0, 1, time.Second); !strings.Contains(q.Error, blindlot.ChatHeader) {
+		if q := u.chat(0, 1, time.Second); !strings.Contains(q.Error, "no redraw is left for them") || !strings.Contains(q.Error, blindlot.ChatHeader) {
 			return q.failure()
 		}
 		return nil

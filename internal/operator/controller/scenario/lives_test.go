@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/testkit/world"
@@ -18,29 +20,35 @@ import (
 
 func TestMain(m *testing.M) { world.Main(m) }
 
+// slow is how long an answer may take without counting as late.
+const slow = time.Second
+
 // A crowd is phones that each ask every two seconds. Every question must be answered.
 type crowd struct {
 	f  *fleet.Fleet
 	mu sync.Mutex
 	// late has when each answer came that took over slow.
 	late []time.Time
-	slow time.Duration
 	// visit, unless it is zero, is how long one answer of each phone may take without counting as late, and visited has the phones that have had theirs.
 	visit   time.Duration
 	visited map[*fleet.Phone]bool
 	// waiting has when each phone asked that has no answer yet.
 	waiting map[*fleet.Phone]time.Time
 	stop    func()
+	// twoKeys says that a question may outlive two token keys. It can then use up its four tokens, and its user asks once more.
+	// That is an open bug, and ranOut says whether it has shown.
+	twoKeys, ranOut atomic.Bool
 }
 
-func newCrowd(f *fleet.Fleet) *crowd { return newCrowdOf(f, "", time.Second) }
+func newCrowd(f *fleet.Fleet) *crowd { return newCrowdOf(f, "") }
 
-func newCrowdOf(f *fleet.Fleet, model string, slow time.Duration) *crowd {
+func newCrowdOf(f *fleet.Fleet, model string) *crowd {
 	ctx, cancel := context.WithCancel(context.Background())
 	var asking sync.WaitGroup
-	c := &crowd{f: f, slow: slow, waiting: map[*fleet.Phone]time.Time{}, stop: func() { cancel(); asking.Wait() }}
+	c := &crowd{f: f, waiting: map[*fleet.Phone]time.Time{}, stop: func() { cancel(); asking.Wait() }}
 	for range 6 {
-		phone := f.NewPhone(fleet.PhoneOptions{})
+		var attempts atomic.Int64
+		phone := f.NewPhone(fleet.PhoneOptions{Watcher: &client.Watcher{Seal: func(_ context.Context, s client.Seal) { attempts.Store(int64(s.Attempt)) }}})
 		_, err := phone.AskNew(model)
 		f.Must(err)
 		asking.Go(func() {
@@ -49,14 +57,20 @@ func newCrowdOf(f *fleet.Fleet, model string, slow time.Duration) *crowd {
 				c.mu.Lock()
 				c.waiting[phone] = began
 				c.mu.Unlock()
-				if _, err := phone.AskNew(model); err != nil {
+				answer, err := phone.AskNew(model)
+				single := err == nil && answer.Attempts == 1
+				if c.twoKeys.Load() && attempts.Load() == 4 && err != nil && strings.HasPrefix(err.Error(), "unavailable: token-expired") {
+					c.ranOut.Store(true)
+					_, err = phone.AskNew(model)
+				}
+				if err != nil {
 					f.T.Errorf("%s, from %s for %v: %v", phone.Name, began.Format(time.TimeOnly), time.Since(began), err)
 				}
 				c.mu.Lock()
 				delete(c.waiting, phone)
 				switch took := time.Since(began); {
 				case took <= slow:
-				case took <= c.visit && !c.visited[phone]:
+				case took <= c.visit && single && !c.visited[phone]:
 					c.visited[phone] = true
 				default:
 					c.late = append(c.late, time.Now())
@@ -68,7 +82,7 @@ func newCrowdOf(f *fleet.Fleet, model string, slow time.Duration) *crowd {
 	return c
 }
 
-// excuseVisits allows each phone, from now on, one answer that takes up to d.
+// excuseVisits allows each phone, from now on, one answer that takes up to d, and needs only one token.
 func (c *crowd) excuseVisits(d time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -83,7 +97,7 @@ func (c *crowd) wantWellWithin(limit time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for phone, since := range c.waiting {
-		if time.Since(since) > c.slow {
+		if time.Since(since) > slow {
 			c.f.T.Errorf("%s has waited for %v, and still does", phone.Name, time.Since(since))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // issuerVisit is what a phone with no reserve pays for its first question under a new key, however late it asks: two pauses of up to 2 s, and the trips.
@@ -32,7 +33,7 @@ func TestAStopOfUnderTenSecondsBesideDeadReplicasCostsNoKey(t *testing.T) {
 // The gateways hear the shard vote, but it cannot learn of the next epoch.
 func TestAShardThatIsCutFromTheLogAsTheKeyChangesCostsTwentySeconds(t *testing.T) {
 	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
-		users := newCrowdOf(f, "", issuerVisit)
+		users := newCrowd(f)
 		defer users.stop()
 		for _, replica := range replicasOf(f, "0") {
 			for _, log := range f.Machines(mtls.Log) {
@@ -41,27 +42,79 @@ func TestAShardThatIsCutFromTheLogAsTheKeyChangesCostsTwentySeconds(t *testing.T
 		}
 		users.wantWellWithin(0)
 		wantKeys(f, 1, 0)
+		users.twoKeys.Store(true)
+		users.excuseVisits(issuerVisit)
 		each(replicasOf(f, "1"), (*fleet.Machine).Kill, (*fleet.Machine).Start)
 		users.wantWellWithin(20 * time.Second)
 		wantKeys(f, 3, 2)
 	})
 }
 
+// breakBesideAStop has one shard's break put a key in use just as another has lost power for good. It reports whether a question ran out of tokens.
+func breakBesideAStop(t *testing.T) (ranOut bool) {
+	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
+		users := newCrowd(f)
+		defer users.stop()
+		users.twoKeys.Store(true)
+		users.excuseVisits(issuerVisit)
+		each(f.Machines(mtls.Ledger), (*fleet.Machine).PowerOff)
+		each(replicasOf(f, "1"), (*fleet.Machine).Start)
+		users.wantWellWithin(20 * time.Second)
+		ranOut = users.ranOut.Load()
+	})
+	return ranOut
+}
+
+// It shows in about every second story. Each story must still be over in 20 s, with the question asked again.
+func TestKnownIssueAQuestionRunsOutOfTokensAcrossTwoKeys(t *testing.T) {
+	shown := false
+	for story := 0; story < 30 && !shown; story++ {
+		shown = breakBesideAStop(t)
+	}
+	known.Issue(t, shown, "a question used its fourth token under a key that was then replaced too")
+}
+
+func TestABreakBesideALostLeaderCostsTenSeconds(t *testing.T) {
+	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
+		users := newCrowd(f)
+		defer users.stop()
+		f.Leader().PowerOff()
+		each(replicasOf(f, "1"), (*fleet.Machine).PowerOff, (*fleet.Machine).Start)
+		users.wantWellWithin(10 * time.Second)
+		wantKeys(f, 2, 1)
+	})
+}
+
+func TestABreakBesideAReplicaThatIsLongDeadCostsTenSeconds(t *testing.T) {
+	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
+		users, shard := newCrowd(f), replicasOf(f, "0")
+		defer users.stop()
+		shard[2].PowerOff()
+		time.Sleep(15 * time.Second)
+		each(shard[:1], (*fleet.Machine).PowerOff, (*fleet.Machine).Start)
+		users.wantWellWithin(10 * time.Second)
+		wantKeys(f, 2, 1)
+	})
+}
+
 func TestARegionGoesOnPastEachOfItsShardsInTurn(t *testing.T) {
 	pools := []topology.PoolPlan{{Name: "eu", Models: []string{"eu"}, Region: "eu", Nodes: 3}, {Name: "us", Models: []string{"us"}, Region: "us", Nodes: 3}}
 	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}, Pools: pools}, func(f *fleet.Fleet) {
-		eu, us := newCrowdOf(f, "eu", issuerVisit), newCrowdOf(f, "us", issuerVisit) // on shards 0 and 1, and 2 and 3
+		eu, us := newCrowdOf(f, "eu"), newCrowdOf(f, "us") // on shards 0 and 1, and 2 and 3
 		defer eu.stop()
 		defer us.stop()
+		us.excuseVisits(issuerVisit)
 		each(replicasOf(f, "2"), (*fleet.Machine).PowerOff)
 		us.wantWellWithin(20 * time.Second)
 		wantKeys(f, 2, 1)
 
 		// The other region's break must not bring the stopped shard back.
+		us.excuseVisits(issuerVisit)
 		each(replicasOf(f, "0"), (*fleet.Machine).Kill, (*fleet.Machine).Start)
 		us.wantWellWithin(10 * time.Second)
 		wantKeys(f, 3, 2)
 
+		us.excuseVisits(issuerVisit)
 		each(replicasOf(f, "3"), (*fleet.Machine).PowerOff)
 		each(replicasOf(f, "2"), (*fleet.Machine).Start)
 		us.wantWellWithin(20 * time.Second)
