@@ -38,6 +38,7 @@ func TestServersCannotVetoADrawThatIsPreparedAsATieEnds(t *testing.T) {
 					if held == nil {
 						t.Fatal("no draw was prepared")
 					}
+					p.settle()
 					if f.Views = nil; liked {
 						p.Refresh(t.Context())
 					}

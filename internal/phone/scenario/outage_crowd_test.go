@@ -52,6 +52,7 @@ func TestAnOutageThatOnlyGatewaysTellOfRaisesNoAlarm(t *testing.T) {
 func TestABurstIntoAnOutageIsCalledUnavailable(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		p.answer("first")
+		p.settle()
 		f.Gateway = func(fabrictest.Request) error { time.Sleep(time.Second / 10); return nil }
 		f.Ledger.Crash()
 		for _, what := range []string{"burst", "burst", "later"} {
