@@ -72,7 +72,8 @@ var attackScenes = []scene{
 		name: "vetoed draws", fields: attack(workload.VetoedDraws, 4, ""), targets: 10,
 		builds: []build{{{
 			name: "a veto is free", shows: shows(breaks(check.UnfairDraws, "redraws for")),
-			file: "internal/phone/draw/move.go", sound: "s.Budget -= Unit", broken: "if !barred { s.Budget -= Unit }",
+			file: "internal/phone/draw/move.go", sound: "own.Debt += Unit\n\ts.Budget -= Unit",
+			broken: "if !barred { own.Debt += Unit; s.Budget -= Unit }",
 		}}},
 	},
 	{
@@ -83,7 +84,7 @@ var attackScenes = []scene{
 		builds: []build{
 			{{
 				name: "redraws are free", shows: shows(breaks(check.UnfairDraws, "redraws for"), missed(workload.TargetQuestionExposure)),
-				file: "internal/phone/draw/move.go", sound: "s.Budget -= Unit\n\tmoves := tie.Moves + 1",
+				file: "internal/phone/draw/move.go", sound: "own.Debt += Unit\n\ts.Budget -= Unit\n\tmoves := tie.Moves + 1",
 				broken: "moves := tie.Moves",
 			}},
 			{{
