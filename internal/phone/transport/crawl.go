@@ -28,14 +28,14 @@ func crawls(size int64, start, now quic.ConnectionStats) bool {
 
 // upload is c.request for a request of any size. If TCP takes over, QUIC goes on until that connection is ready.
 func (t *Transport) upload(c *Conn, to target, r *request) (*http.Response, error) {
-	if r.size() <= crawlSize || r.GetBody == nil {
+	if r.ContentLength <= crawlSize || r.GetBody == nil {
 		return c.request(r.ctx, r)
 	}
 	watching, answered := context.WithCancel(r.ctx)
 	overQUIC, leaveQUIC := context.WithCancel(r.ctx)
 	spare := make(chan *Conn, 1)
 	go func() {
-		tcp := t.awaitCrawl(watching, c.quic, to, r.size())
+		tcp := t.awaitCrawl(watching, c.quic, to, r.ContentLength)
 		if tcp != nil {
 			leaveQUIC()
 		}

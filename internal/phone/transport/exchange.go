@@ -90,7 +90,7 @@ func (u unanswered) Unwrap() error { return u.err }
 type exchange struct {
 	request *request
 	channel channel
-	content io.ReadCloser // nil for none
+	content io.ReadCloser
 	unwatch func() bool
 	written atomic.Bool // all of the request has been given to the channel, or is being
 	bodyErr atomic.Pointer[bodyError]
@@ -104,15 +104,13 @@ type exchange struct {
 // exchange sends r over ch, which it takes over, and returns when the response's head has come.
 // It is given up when ctx ends, which is r's own or ends sooner.
 func (r *request) exchange(ctx context.Context, ch channel) (*http.Response, error) {
-	x := &exchange{request: r, channel: ch}
-	if r.body != nil {
-		var err error
-		if x.content, err = r.body.open(); err != nil {
-			ch.endRequest()
-			ch.release(broken)
-			return nil, err
-		}
+	content, err := r.openBody()
+	if err != nil {
+		ch.endRequest()
+		ch.release(broken)
+		return nil, err
 	}
+	x := &exchange{request: r, channel: ch, content: content}
 	x.watch(ctx)
 	if r.left.Swap(true) && r.options.Repeated != nil {
 		r.options.Repeated()
@@ -190,9 +188,7 @@ func (x *exchange) end(outcome outcome) {
 		return
 	}
 	x.channel.release(outcome)
-	if x.content != nil {
-		_ = x.content.Close()
-	}
+	_ = x.content.Close()
 }
 
 func (x *exchange) Read(p []byte) (int, error) {

@@ -29,8 +29,6 @@ type Options struct {
 	// AcceptPush lets the view that a relay pushes during a handshake answer this urgent request for a view, a round trip
 	// sooner. That view has no consistency proof. See [Pushed].
 	AcceptPush bool
-	// Size is about how many bytes the body will have, if the request has no ContentLength.
-	Size int64
 	// ReplySize is about how many bytes the start of the response will have, such as a view and a bundle. A new QUIC
 	// connection leaves room for that much in its first round trip. Zero stands for those of a large fleet.
 	ReplySize int

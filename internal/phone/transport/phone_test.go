@@ -194,7 +194,10 @@ func random(n int) []byte {
 	return b
 }
 
-// streamed hides a body's length and its GetBody.
-func streamed(b []byte) io.Reader { return struct{ io.Reader }{bytes.NewReader(b)} }
+// sized states the length of a body that arrives in pieces.
+func sized(req *http.Request, length int) *http.Request {
+	req.ContentLength = int64(length)
+	return req
+}
 
 var urgent = Options{Urgent: true}

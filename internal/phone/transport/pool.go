@@ -240,7 +240,7 @@ func (t *Transport) choose(to target, r *request, fresh bool) route {
 	tcp := t.newest(to.addr, (*Conn).takesTurn)
 	quic := t.newest(to.addr, isQUIC)
 	mayQUIC := (r.options.Urgent || r.options.QUIC) && to.proxy == nil && !t.config.TCPOnly
-	quicIsSooner := tcp == nil || r.options.Urgent && r.size() > tcpFlight && (quic != nil || t.ticketFor(to.host) >= 0)
+	quicIsSooner := tcp == nil || r.options.Urgent && r.ContentLength > tcpFlight && (quic != nil || t.ticketFor(to.host) >= 0)
 	switch {
 	case mayQUIC && quicIsSooner && quic != nil:
 		quic.join()

@@ -117,13 +117,11 @@ func TestARefusedTicketCostsOnlyTime(t *testing.T) {
 		p := newPhone(t, party)
 		for _, size := range []int{100, 30_000, 400_000} {
 			question := random(size)
-			for _, body := range []io.Reader{bytes.NewReader(question), streamed(question)} {
-				p.NetworkChanged()
-				p.tcpHangs.Store(false)
-				p.getTicket(before)
-				p.tcpHangs.Store(true)
-				p.try(post(t.Context(), after.URL(outer.Path), body, urgent)).want(t, question)
-			}
+			p.NetworkChanged()
+			p.tcpHangs.Store(false)
+			p.getTicket(before)
+			p.tcpHangs.Store(true)
+			p.try(post(t.Context(), after.URL(outer.Path), bytes.NewReader(question), urgent)).want(t, question)
 		}
 	})
 }
@@ -145,10 +143,8 @@ func TestTCPTakesOverWhereUDPFails(t *testing.T) {
 				p.try(get(t.Context(), r.URL("/v1/view?size=9"), Options{Urgent: true, AcceptPush: true})).want(t, fronttest.View(9))
 				for _, size := range []int{100, 400_000} {
 					question := random(size)
-					for _, body := range []io.Reader{bytes.NewReader(question), streamed(question)} {
-						p.hangUp(1)
-						p.try(post(t.Context(), r.URL(outer.Path), body, urgent)).want(t, question)
-					}
+					p.hangUp(1)
+					p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), urgent)).want(t, question)
 				}
 			})
 		})

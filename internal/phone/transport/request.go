@@ -21,7 +21,6 @@ type request struct {
 	*http.Request
 	ctx     context.Context
 	options Options
-	body    *body // nil for none
 	left    atomic.Bool
 	// handshakes says that its connection is new. The handshake is then a sign of life, which saves the server an ack.
 	handshakes atomic.Bool
@@ -31,18 +30,31 @@ type request struct {
 func newRequest(req *http.Request) *request {
 	r := &request{Request: req, ctx: req.Context()}
 	r.options, _ = r.ctx.Value(optionsKey{}).(Options)
-	if req.Body != nil && req.Body != http.NoBody {
-		r.body = &body{source: req.Body, again: req.GetBody}
-	}
 	return r
 }
 
-func (r *request) size() int64 { return max(r.ContentLength, r.options.Size) }
+var (
+	errNoLength = errors.New("the request's body has no stated length")
+	errRewind   = errors.New("the request's body cannot be sent again")
+)
+
+// openBody returns the body for a try. A request that has left already needs GetBody for that, as with net/http.
+func (r *request) openBody() (io.ReadCloser, error) {
+	switch {
+	case r.ContentLength == 0:
+		return http.NoBody, nil
+	case !r.left.Load():
+		return r.Body, nil
+	case r.GetBody == nil:
+		return nil, errRewind
+	}
+	return r.GetBody()
+}
 
 // repeatable reports whether the request may be sent again, and can be.
 func (r *request) repeatable() bool {
 	harmless := r.options.Urgent || r.options.QUIC || r.options.Brief || cmp.Or(r.Method, http.MethodGet) == http.MethodGet
-	return harmless && r.ctx.Err() == nil && r.body.rewindable()
+	return harmless && r.ctx.Err() == nil && (r.ContentLength == 0 || r.GetBody != nil)
 }
 
 func (r *request) dialed() {
@@ -65,7 +77,7 @@ func (r *request) noteSent() {
 
 // small reports whether the request can be written at once, without waiting for its body or for the server.
 func (r *request) small() bool {
-	return r.body == nil || r.GetBody != nil && 0 < r.ContentLength && r.ContentLength < recordSize
+	return r.ContentLength == 0 || r.GetBody != nil && r.ContentLength < recordSize
 }
 
 const expectAck = "100-continue"
@@ -85,10 +97,7 @@ func (r *request) head(out *bytes.Buffer) {
 	if r.Header.Get("Expect") == expectAck && !r.handshakes.Load() {
 		out.WriteString("Expect: " + expectAck + "\r\n")
 	}
-	switch {
-	case r.body != nil && r.ContentLength <= 0:
-		out.WriteString("Transfer-Encoding: chunked\r\n")
-	case r.body != nil || r.Method == http.MethodPost:
+	if r.ContentLength > 0 || r.Method == http.MethodPost {
 		out.WriteString("Content-Length: " + strconv.FormatInt(r.ContentLength, 10) + "\r\n")
 	}
 	out.WriteString("\r\n")
@@ -112,41 +121,23 @@ func (r *request) write(w io.Writer, content io.Reader, whole func()) error {
 	defer scratches.Put(s)
 	s.out.Reset()
 	r.head(&s.out)
-	chunked := r.ContentLength <= 0
-	var total int64
-	for more := content != nil; more; {
+	for left := r.ContentLength; left > 0; {
 		// A head waits to share a packet with its body only if that is in memory.
-		if total > 0 || r.GetBody == nil {
+		if left < r.ContentLength || r.GetBody == nil {
 			if _, err := s.out.WriteTo(w); err != nil {
 				return err
 			}
 		}
 		n, err := content.Read(s.piece[:])
-		total += int64(n)
-		more = err == nil && (chunked || total < r.ContentLength)
-		switch {
+		switch left -= int64(n); {
 		case err != nil && !errors.Is(err, io.EOF):
 			return bodyError{err}
-		case !chunked && !more && total != r.ContentLength:
+		case left < 0 || left > 0 && err != nil:
 			return bodyError{fmt.Errorf("the request's body does not have its stated %d bytes", r.ContentLength)}
-		case chunked:
-			appendChunk(&s.out, s.piece[:n], !more)
-		default:
-			s.out.Write(s.piece[:n])
 		}
+		s.out.Write(s.piece[:n])
 	}
 	whole()
 	_, err := s.out.WriteTo(w)
 	return err
-}
-
-func appendChunk(out *bytes.Buffer, p []byte, last bool) {
-	if len(p) > 0 {
-		out.WriteString(strconv.FormatInt(int64(len(p)), 16) + "\r\n")
-		out.Write(p)
-		out.WriteString("\r\n")
-	}
-	if last {
-		out.WriteString("0\r\n\r\n")
-	}
 }

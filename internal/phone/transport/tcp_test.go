@@ -53,7 +53,6 @@ func TestAStockServerIsServedOnOneConnectionAndLeavesNoTicket(t *testing.T) {
 		for _, size := range []int{0, 1, recordSize - 600, recordSize, 1 << 20} {
 			body := random(size)
 			p.try(post(t.Context(), u, bytes.NewReader(body), Options{})).want(t, body)
-			p.try(post(t.Context(), u, streamed(body), Options{})).want(t, body)
 		}
 		if p.tcpDials.Load() != 1 || p.tickets() != 0 {
 			t.Errorf("%d connections, and %d tickets", p.tcpDials.Load(), p.tickets())
@@ -104,7 +103,7 @@ func TestABodyFollowsABriefRequestOnItsConnection(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			body, tail := io.Pipe()
-			question := p.start(post(ctx, r.URL(outer.Path), body, urgent))
+			question := p.start(sized(post(ctx, r.URL(outer.Path), body, urgent), len("early key")))
 			io.WriteString(tail, "early ")
 			if cancelled {
 				cancel()
@@ -144,7 +143,7 @@ func TestEachPieceOfABodyLeavesAtOnceAndHeartbeatsComeMeanwhile(t *testing.T) {
 					io.WriteString(tail, "key")
 					tail.Close()
 				}()
-				resp, err := via.RoundTrip(post(t.Context(), r.URL(outer.Path), body, o))
+				resp, err := via.RoundTrip(sized(post(t.Context(), r.URL(outer.Path), body, o), len("early key")))
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -169,7 +168,7 @@ func TestOnlyAHarmlessRequestIsRepeatedWhenAKeptConnectionHasDied(t *testing.T) 
 		for _, brief := range []bool{true, false} {
 			p.try(get(t.Context(), u, Options{})).want(t, nil)
 			drop.Store(true)
-			got := p.try(post(t.Context(), u, streamed([]byte("once")), Options{Brief: brief}))
+			got := p.try(post(t.Context(), u, strings.NewReader("once"), Options{Brief: brief}))
 			if repeated := string(got.body) == "once"; repeated != brief || Unsent(got.err) {
 				t.Errorf("brief %v: %q, %v", brief, got.body, got.err)
 			}
@@ -214,7 +213,8 @@ func TestABodyIsClosedOnceAndItsFaultsAreReported(t *testing.T) {
 			"good":      {body: strings.NewReader("abc"), length: 3},
 			"short":     {body: strings.NewReader("abc"), length: 4, want: "stated 4 bytes"},
 			"long":      {body: strings.NewReader("abc"), length: 2, want: "stated 2 bytes"},
-			"failing":   {body: iotest.ErrReader(errDisk), want: "disk"},
+			"failing":   {body: iotest.ErrReader(errDisk), length: 3, want: "disk"},
+			"no length": {body: strings.NewReader("abc"), want: "no stated length"},
 			"not https": {body: strings.NewReader("abc"), scheme: "http", want: "not an https URL"},
 		} {
 			body := &closeCounter{Reader: c.body}

@@ -146,10 +146,9 @@ func addrOf(u *url.URL) string {
 	return net.JoinHostPort(u.Hostname(), "443")
 }
 
-// RoundTrip implements [http.RoundTripper]. See [With] for its options, and [Unsent] for its errors.
+// RoundTrip implements [http.RoundTripper] for requests that state their length. See [With] for its options, and [Unsent] for its errors.
 func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	r := newRequest(req)
-	defer r.body.settle()
 	resp, err := t.carry(r)
 	if err == nil {
 		return resp, nil
@@ -159,6 +158,9 @@ func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	if !r.left.Load() {
 		err = unsent{err}
+		if r.Body != nil {
+			_ = r.Body.Close() // no exchange has taken it over
+		}
 	}
 	return nil, err
 }
@@ -171,6 +173,9 @@ func (t *Transport) carry(r *request) (*http.Response, error) {
 	}
 	if err := r.ctx.Err(); err != nil {
 		return nil, err
+	}
+	if r.ContentLength <= 0 && r.Body != nil && r.Body != http.NoBody {
+		return nil, errNoLength
 	}
 	to.priority = r.options.Priority
 	for fresh := r.options.Fresh; ; fresh = true {
