@@ -10,7 +10,14 @@ import (
 )
 
 // MaxWait is the longest wait, in seconds, that a server can ask for. A question that has no seat yet takes it as "give up".
+// A shorter one is a place that the server has booked, and 0 asks for a BriefWait.
 const MaxWait = 31
+
+// A caller that is told to wait 0 seconds comes back after BriefWait, give or take half of that.
+const BriefWait = 200 * time.Millisecond
+
+// EarlyFor is the silence up to which a copy of a request is Early. A later one is Begun.
+const EarlyFor = 300 * time.Millisecond
 
 // ShortageField comes with a view, and says that some pool is short of nodes. A question then asks a gateway for room before it draws.
 const ShortageField = "Blindlot-Shortage"
@@ -60,22 +67,23 @@ func retryAfter(h http.Header) (wait time.Duration, ok bool) {
 	return time.Until(then), true
 }
 
-// A Priority tells an overloaded relay what a refusal would cost. The relay refuses the lowest first.
+// A Priority tells an overloaded relay what a refusal would cost.
 type Priority uint8
 
-// The priorities, lowest first.
+// The priorities. A relay refuses Early first, and then Spare, New, Waiting and Begun. Their numbers set the sizes of hellos.
 const (
 	Unstated Priority = iota // from a client that states none, and so may be resuming an answer
 	Spare                    // a call that no user is waiting for, and that will not wait for room
 	New                      // a question that has not been let in
 	Waiting                  // the same, once it or its device has been made to wait for room
 	Begun                    // a call that has been let in: a prepared question, a later turn or a resume too
+	Early                    // a copy of a request that has been silent for less than EarlyFor. Its refusal says nothing of the first
 )
 
-// PriorityField states the Priority of a request that asks for a view.
+// PriorityField states the Priority of a request that asks for a view, or that is a copy.
 const PriorityField = "Blindlot-Priority"
 
-var priorityNames = []string{Unstated: "", Spare: "spare", New: "new", Waiting: "waiting", Begun: "begun"}
+var priorityNames = []string{Unstated: "", Spare: "spare", New: "new", Waiting: "waiting", Begun: "begun", Early: "early"}
 
 // String returns the value of PriorityField.
 func (p Priority) String() string { return priorityNames[p] }
