@@ -93,6 +93,7 @@ func publicTLS(c daemon.Config) serve.PublicTLS {
 }
 
 // economize fits the runtime to a role until ctx ends. A ledger replica sets its processors itself.
+// A log replica keeps all of them, since on one a collection of its garbage can outlast Raft's lease.
 func economize(ctx context.Context, role mtls.Role) {
 	if role == mtls.Relay { // It also has a program of its own.
 		relay.Tune(ctx)
@@ -106,7 +107,7 @@ func economize(ctx context.Context, role mtls.Role) {
 	case mtls.Ledger, mtls.Issuer: // an issuer's batch takes milliseconds, which no other should wait behind
 		economy.Gather(ctx, 32<<20)
 		economy.LoosenTimers()
-	case mtls.Platform, mtls.Log: // no question waits for these two, and each look wakes them
+	case mtls.Platform: // no question waits for it, and each look wakes it
 		go economy.Run(ctx, time.Second)
 	default:
 	}

@@ -97,7 +97,7 @@ func TestAGatewayThatTheConfigDoesNotListBelongsToItsOwnRegion(t *testing.T) {
 				t.Fatal(err)
 			}
 			r.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{pair.Leaf}}}
-			places, _ := b.directory(r, says)
+			places := b.places(r, api.DirectoryQuery{Sender: says, Since: new(uint64)}).Places
 			doubts, _ := b.report(r, api.Report{Sender: says})
 			if len(places) != 1 || places[0].Seat != want || doubts.Seats != manifest.NewRoster(want) {
 				t.Errorf("gateway %q is given %v, and asked about seats %v", name, places, doubts.Seats.Seats())

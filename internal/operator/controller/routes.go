@@ -76,7 +76,11 @@ func lead[Request, Reply any](c *controller, call func(*leader, *http.Request, R
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(reply) // a caller that has gone asks again
+		if encoded, is := any(reply).(json.RawMessage); is {
+			_, _ = w.Write(encoded) // a caller that has gone asks again
+			return
+		}
+		_ = json.NewEncoder(w).Encode(reply) // as above
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"hash/fnv"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,11 +24,12 @@ type watch struct {
 	mu    sync.Mutex
 	table *health.Table
 	// held lists the heartbeats whose reply waits for new orders.
-	held map[*api.Heartbeat]chan struct{}
+	held   map[*api.Heartbeat]chan struct{}
+	wholes map[scope]wholeDirectory
 }
 
 func newWatch() *watch {
-	return &watch{table: health.New(time.Now()), held: map[*api.Heartbeat]chan struct{}{}}
+	return &watch{table: health.New(time.Now()), held: map[*api.Heartbeat]chan struct{}{}, wholes: map[scope]wholeDirectory{}}
 }
 
 // judge brings the picture up to date.
@@ -138,25 +138,15 @@ func (l *leader) report(r *http.Request, report api.Report) (api.Doubts, error) 
 	l.shards.noteGateway(from.Name, report)
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()
-	return l.watch.table.Report(time.Now(), from, report), nil
+	doubts, atlas := l.watch.table.Report(time.Now(), from, report), l.watch.table.Atlas
+	doubts.Directory = scope{region: atlas.Zones[from.Zone]}.version(doubts.Directory, atlas)
+	return doubts, nil
 }
 
 func (l *leader) source(_ *http.Request, wanted api.Wanted) (api.Source, error) {
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()
 	return l.watch.table.Source(time.Now(), wanted), nil
-}
-
-// directory gives a gateway only the seats of its own region.
-func (l *leader) directory(r *http.Request, says api.Sender) ([]api.Place, error) {
-	l.watch.mu.Lock()
-	defer l.watch.mu.Unlock()
-	places, regionOf := l.watch.table.Places(), l.watch.table.Atlas.Zones
-	if mtls.Caller(r).Role != mtls.Gateway {
-		return places, nil
-	}
-	own := regionOf[l.gatewayOf(r, says).Zone]
-	return slices.DeleteFunc(places, func(p api.Place) bool { return regionOf[p.Zone] != own }), nil
 }
 
 // wellSeats returns the zone of each seat of a pool's roster that answers on one of its releases, and

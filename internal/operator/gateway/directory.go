@@ -56,7 +56,7 @@ func newDirectory(dir config.Path, control *api.Client, log *slog.Logger) *direc
 func (d *directory) fetch(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	places, err := d.control.Directory(ctx)
+	places, err := d.control.DirectoryChanges(ctx)
 	if err != nil {
 		return false // the mirror reports a log that is down
 	}

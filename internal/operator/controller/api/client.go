@@ -32,6 +32,9 @@ type Client struct {
 	platforms *http.Client // only a platform's client has one
 	known     replicas     // logs, and any that they have referred to
 	leader    atomic.Int64 // index in known of the replica to try first
+
+	toldDirectory atomic.Pointer[toldVersion]
+	heldDirectory uint64 // the version that DirectoryChanges has reached
 }
 
 // NewClient returns a client for the log's replicas.
@@ -55,7 +58,11 @@ const (
 // them in turn would make a new leader wait for the time-out of a silent one.
 func (c *Client) Report(ctx context.Context, r Report) (Doubts, error) {
 	r.Zone = c.Zone
-	return tellAll[Doubts](ctx, c, "report", r, servertiming.GatewayReport)
+	doubts, err := tellAll[Doubts](ctx, c, "report", r, servertiming.GatewayReport)
+	if err == nil {
+		c.toldDirectory.Store(&toldVersion{doubts.Directory, time.Now()})
+	}
+	return doubts, err
 }
 
 // tellAll makes a call at every replica, and returns the leader's reply if that comes within wait.
@@ -89,12 +96,6 @@ func tellAll[Reply any](ctx context.Context, c *Client, name string, request any
 		}
 	}
 	return none, problem.NotLeader
-}
-
-// Directory returns the place of each seat that the leader has heard from. A new
-// leader has heard from few, so merge the result into what is already known.
-func (c *Client) Directory(ctx context.Context) ([]Place, error) {
-	return call[[]Place](ctx, c, "directory", Sender{c.Zone}, readPatience)
 }
 
 // Status returns the leader's picture of the fleet.

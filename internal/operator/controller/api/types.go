@@ -55,7 +55,7 @@ type Report struct {
 type Doubts struct {
 	// Seats are those that the gateway should dial or probe again now.
 	Seats manifest.Roster `json:"seats"`
-	// Directory changes whenever the directory does.
+	// Directory is the Version that a Directory would have now.
 	Directory uint64 `json:"directory"`
 }
 

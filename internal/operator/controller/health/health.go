@@ -111,15 +111,17 @@ type Table struct {
 	Outheard bool
 
 	seats      []record
+	all        manifest.Roster // their numbers
 	gateways   map[string]report
-	places     uint64 // the version of the seats' addresses
-	nextSource int    // the seat at which Source looks next
+	directory  directory
+	nextSource int // the seat at which Source looks next
 
 	began, judged time.Time
 	// awake is a clock that stops while the leader is paused.
 	awake    time.Duration
 	trends   map[string]*trend // by pool
 	suspects []attest.Seat
+	rounds   int // moves the sample of late platforms
 }
 
 // A trend is what a Table remembers of one pool as a whole.
@@ -180,9 +182,7 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 		if h.Guest.Oversized() {
 			h.Guest = nil
 		}
-		if h.Addr != r.Addr {
-			t.places++
-		}
+		t.notePlace(r, api.Place{Seat: h.Seat, Addr: h.Addr, Zone: beat.Zone})
 		if h.Running != r.Running || !h.Ready && r.Ready {
 			r.up, r.since = false, now
 		}
@@ -214,17 +214,6 @@ func (t *Table) gone(r *record) bool {
 // overdue reports whether a seat's platform has missed a heartbeat.
 func (t *Table) overdue(now time.Time, r *record) bool {
 	return now.Sub(r.heardAt) > Interval(len(t.seats))+api.LeastInterval
-}
-
-// Places returns the address of every seat that has been heard of.
-func (t *Table) Places() []api.Place {
-	places := make([]api.Place, 0, len(t.seats))
-	for _, r := range t.seats {
-		if !r.heardAt.IsZero() {
-			places = append(places, api.Place{Seat: r.Seat, Addr: r.Addr, Zone: r.zone})
-		}
-	}
-	return places
 }
 
 // Source names a platform that runs a release, in the asker's zone if it finds one. It goes round

@@ -5,11 +5,15 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 // JudgePools is Judge for a fleet whose seats are divided among named pools. Each pool is judged as a fleet of its own,
 // so that the loss of a large one stops no eviction or rollout in a small one.
 func (t *Table) JudgePools(now time.Time, listed []bool, pools map[string][]attest.Seat) *Picture {
+	if len(t.seats) < len(listed) {
+		t.all = manifest.FirstSeats(len(listed))
+	}
 	for len(t.seats) < len(listed) {
 		t.seats = append(t.seats, record{awakeAt: t.awake, since: now})
 	}

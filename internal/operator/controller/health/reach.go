@@ -19,6 +19,8 @@ const (
 	firstReport = 2 * time.Second
 	// A zone is suspect while two of its listed seats were first missed within newsTime.
 	newsTime = time.Second
+	// mostLate bounds the seats that are suspect only because their platforms are late, as all are for a leader that is cut off.
+	mostLate = 64
 )
 
 // A Reach says whether phones' questions get to a seat.
@@ -57,12 +59,12 @@ func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
 			doubts = append(doubts, seat)
 		}
 	}
-	for i := range t.seats {
-		if s := &t.seats[i]; s.Ready && !r.Reached.Has(attest.Seat(i)) && !t.overdue(now, s) && t.regionOf(attest.Seat(i)) == t.Atlas.Zones[from.Zone] {
-			doubts = append(doubts, attest.Seat(i))
+	for _, seat := range t.all.Without(r.Reached).Seats() {
+		if s := &t.seats[seat]; s.Ready && !t.overdue(now, s) && t.regionOf(seat) == t.Atlas.Zones[from.Zone] {
+			doubts = append(doubts, seat)
 		}
 	}
-	return api.Doubts{Seats: manifest.NewRoster(doubts...), Directory: uint64(t.began.UnixNano()) + t.places}
+	return api.Doubts{Seats: manifest.NewRoster(doubts...), Directory: t.directory.version}
 }
 
 // A jury is the reports of one region's gateways at one moment.
@@ -72,6 +74,8 @@ type jury struct {
 	othersReport, lost bool
 	// reporting holds every report that is recent, and counted those that reach half of the fleet.
 	reporting, counted []report
+	// ofReporting and ofCounted say how many of those reach each seat.
+	ofReporting, ofCounted tally
 	// quorate says that at least half of the gateways report.
 	quorate bool
 	// absent says that none has for a long time.
@@ -83,6 +87,7 @@ type jury struct {
 func (t *Table) convene(now time.Time, region string, seats []attest.Seat, listed []bool, deaf bool) jury {
 	maps.DeleteFunc(t.gateways, func(_ string, r report) bool { return now.Sub(r.at) > gatewayMemory })
 	j, expected := jury{region: region, deaf: deaf || t.Outheard}, 0
+	counts := map[manifest.Roster]bool{}
 	for _, r := range t.gateways {
 		if t.Atlas.Zones[r.zone] != region {
 			j.othersReport = j.othersReport || r.spends && now.Sub(r.at) <= reportLife
@@ -93,10 +98,14 @@ func (t *Table) convene(now time.Time, region string, seats []attest.Seat, liste
 			continue
 		}
 		j.reporting = append(j.reporting, r)
-		if most(listed, func(i int) bool { return r.reached.Has(seats[i]) }) {
+		if _, seen := counts[r.reached]; !seen {
+			counts[r.reached] = most(listed, func(i int) bool { return r.reached.Has(seats[i]) })
+		}
+		if counts[r.reached] {
 			j.counted = append(j.counted, r)
 		}
 	}
+	j.ofReporting, j.ofCounted = newTally(j.reporting), newTally(j.counted)
 	j.quorate = 2*len(j.reporting) >= expected
 	j.absent = expected == 0 && now.Sub(t.began) > firstReport
 	return j
@@ -107,12 +116,12 @@ func (j jury) size() int { return cmp.Or(len(j.counted), len(j.reporting)) }
 
 // reach gives the verdict on one seat. With no gateway to ask, the leader's own hearing decides, while it hears most platforms.
 func (j jury) reach(seat attest.Seat, s *Seat) Reach {
-	voters := j.counted
+	voters, votes := j.counted, j.ofCounted
 	// Gateways that do not count can still vouch for what they do reach, so the one that does count cannot outvote them.
-	if len(voters) == 0 || 2*reaching(j.reporting, seat) > len(j.reporting) {
-		voters = j.reporting
+	if len(voters) == 0 || 2*j.ofReporting.reaching(seat) > len(j.reporting) {
+		voters, votes = j.reporting, j.ofReporting
 	}
-	switch yes := reaching(voters, seat); {
+	switch yes := votes.reaching(seat); {
 	case j.lost:
 		return Lost
 	case j.absent && j.othersReport && s.Heard:
@@ -150,13 +159,32 @@ func fromTwoZones(reports []report, match func(report) bool) bool {
 }
 
 func (j jury) missedByAll(seat attest.Seat) bool {
-	return len(j.reporting) > 0 && reaching(j.reporting, seat) == 0
+	return len(j.reporting) > 0 && j.ofReporting.reaching(seat) == 0
 }
 
-func reaching(reports []report, seat attest.Seat) (n int) {
+// A tally holds each distinct set of reached seats once. Gateways nearly always agree, so it is short.
+type tally []agreement
+
+type agreement struct {
+	reached  manifest.Roster
+	gateways int
+}
+
+func newTally(reports []report) (t tally) {
+	same := map[manifest.Roster]int{}
 	for _, r := range reports {
-		if r.reached.Has(seat) {
-			n++
+		same[r.reached]++
+	}
+	for reached, n := range same {
+		t = append(t, agreement{reached, n})
+	}
+	return t
+}
+
+func (t tally) reaching(seat attest.Seat) (n int) {
+	for _, a := range t {
+		if a.reached.Has(seat) {
+			n += a.gateways
 		}
 	}
 	return n
@@ -169,7 +197,7 @@ func (t *Table) suspect(now time.Time, seats []attest.Seat, listed []bool, j jur
 	for i, seat := range seats {
 		r := &t.seats[seat]
 		switch {
-		case !listed[i] || reaching(j.counted, seat) == len(j.counted):
+		case !listed[i] || j.ofCounted.reaching(seat) == len(j.counted):
 			r.missedAt = time.Time{}
 		case r.missedAt.IsZero():
 			r.missedAt = now
@@ -177,10 +205,20 @@ func (t *Table) suspect(now time.Time, seats []attest.Seat, listed []bool, j jur
 			losses[r.zone]++
 		}
 	}
+	var late []attest.Seat
 	for i, seat := range seats {
-		if r := &t.seats[seat]; listed[i] && (!r.missedAt.IsZero() || losses[r.zone] > 1 || t.overdue(now, r)) {
+		switch r := &t.seats[seat]; {
+		case !listed[i]:
+		case !r.missedAt.IsZero() || losses[r.zone] > 1:
 			suspects = append(suspects, seat)
+		case t.overdue(now, r):
+			late = append(late, seat)
 		}
+	}
+	// Every gateway pings every suspect. A lost zone shows in a sample of the late ones, and is then suspect as a whole.
+	t.rounds++
+	for step, i := (len(late)+mostLate-1)/mostLate, 0; i < len(late); i += step {
+		suspects = append(suspects, late[(i+t.rounds)%len(late)])
 	}
 	return suspects
 }

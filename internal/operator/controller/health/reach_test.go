@@ -1,0 +1,41 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/manifest"
+)
+
+// Every gateway pings every seat that it is told to doubt.
+func TestALeaderThatHearsNoPlatformDoubtsFewSeatsAtATimeAndAllInTurn(t *testing.T) {
+	const seats = 1000
+	now, listed, all := time.Now(), slices.Repeat([]bool{true}, seats), manifest.FirstSeats(seats)
+	table, doubted := New(now), manifest.Roster{}
+	for range seats/mostLate + 1 {
+		now = now.Add(100 * time.Millisecond)
+		table.Judge(now, listed)
+		doubts := table.Report(now, Gateway{Name: "gateway"}, api.Report{Reached: all}).Seats
+		if doubted = doubted.With(doubts); doubts.Len() > mostLate {
+			t.Fatalf("%d seats are doubted at once", doubts.Len())
+		}
+	}
+	if doubted != all {
+		t.Errorf("never doubted: %v", all.Without(doubted))
+	}
+}
+
+func TestEqualReportsEachHaveAVote(t *testing.T) {
+	now, listed := time.Now(), slices.Repeat([]bool{true}, 6)
+	table := New(now)
+	for g, reached := range [][]attest.Seat{{0, 1, 2, 3}, {0, 1, 2, 3}, {0, 1, 2, 3}, {0, 1, 2, 4}, {0, 1, 2, 4, 5}} {
+		table.Report(now, Gateway{Name: fmt.Sprint(g)}, api.Report{Reached: manifest.NewRoster(reached...)})
+	}
+	if p := table.Judge(now, listed); p.Seats[3].Reach != Reached || p.Seats[4].Reach != Lost {
+		t.Errorf("three of five reach %v, and two of five %v", p.Seats[3].Reach, p.Seats[4].Reach)
+	}
+}
