@@ -13,7 +13,7 @@ STAMP = -ldflags='-buildid= -X main.version=$(VERSION) -X main.commit=$(COMMIT)'
 LINTER_VERSION = v2.15.0
 LINTER = $(CURDIR)/.tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 PYTHON_TOOLS = .tools/python
-PYTHON_SOURCES = clients/python interop/python experiments/clibrary scripts/vllm
+PYTHON_SOURCES = clients/python interop/python experiments/clibrary scripts/vllm scripts/gpu
 VLLM ?= $(CURDIR)/.tools/vllm
 NPM_TOOLS = clients/npm/node_modules
 MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
@@ -94,7 +94,7 @@ lint-python: $(PYTHON_TOOLS)/installed
 	$(PYTHON_TOOLS)/bin/ruff check --no-cache --config clients/python/ruff.toml $(PYTHON_SOURCES)
 	$(PYTHON_TOOLS)/bin/ruff format --no-cache --config clients/python/ruff.toml --diff $(PYTHON_SOURCES)
 	$(PYTHON_TOOLS)/bin/mypy --strict --cache-dir $(PYTHON_TOOLS)/cache clients/python/blindlot
-	$(PYTHON_TOOLS)/bin/mypy --strict --ignore-missing-imports --cache-dir $(PYTHON_TOOLS)/cache scripts/vllm
+	$(PYTHON_TOOLS)/bin/mypy --strict --ignore-missing-imports --cache-dir $(PYTHON_TOOLS)/cache scripts/vllm scripts/gpu
 
 $(NPM_TOOLS)/installed: clients/npm/package-lock.json
 	cd clients/npm && npm ci --no-audit --no-fund --ignore-scripts --loglevel=error

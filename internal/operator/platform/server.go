@@ -26,6 +26,23 @@ type server struct {
 
 func (s *server) socket() string { return filepath.Join(s.dir, "model.sock") }
 
+// seedHome copies the folder $0 into the working folder, and then becomes the server. It runs inside the sandbox, since only that has the folder.
+const seedHome = `/bin/cp -R "$0/." . && /bin/chmod -R u+w . && exec "$@"`
+
+// spec returns how to run the server with a private folder. Compilers of GPU kernels need the PATH to find their linker.
+func (s *server) spec(home string) sandbox.Spec {
+	program := s.config.Server.Path
+	args := []string{program}
+	for _, arg := range s.config.Args {
+		args = append(args, strings.ReplaceAll(arg, "{socket}", s.socket()))
+	}
+	if s.config.Home != "" {
+		args = append([]string{"/bin/sh", "-c", seedHome, s.config.Home}, args...)
+	}
+	env := []string{"HOME=" + home, "TMPDIR=" + home, "PATH=" + filepath.Dir(program) + ":/usr/bin:/bin:/usr/sbin:/sbin"}
+	return sandbox.Spec{Path: args[0], Args: args, Env: append(env, s.config.Env...), Dir: home, Writes: s.dir, GPU: s.config.GPU}
+}
+
 // start launches the server. wait returns once it has exited, and kills it when ctx ends or it has hung.
 func (s *server) start(reads []string, printed *earlyOutput, confined bool) (wait func(context.Context) sandbox.Exit, err error) {
 	// Nothing that the last process left may reach this one.
@@ -42,13 +59,8 @@ func (s *server) start(reads []string, printed *earlyOutput, confined bool) (wai
 	if confined {
 		home = sandbox.Home
 	}
-	spec := sandbox.Spec{
-		Path: s.config.Server.Path, Args: []string{s.config.Server.Path}, Env: append([]string{"HOME=" + home, "TMPDIR=" + home}, s.config.Env...),
-		Dir: home, Stdout: outputEnd, Stderr: outputEnd, Reads: reads, Writes: s.dir, GPU: s.config.GPU,
-	}
-	for _, arg := range s.config.Args {
-		spec.Args = append(spec.Args, strings.ReplaceAll(arg, "{socket}", s.socket()))
-	}
+	spec := s.spec(home)
+	spec.Stdout, spec.Stderr, spec.Reads = outputEnd, outputEnd, reads
 	process, err := sandbox.Start(spec, confined)
 	if err != nil {
 		return nil, errors.Join(err, output.Close())

@@ -81,6 +81,9 @@ func (m *Model) check() (Checked, error) {
 			return Checked{}, fmt.Errorf(`remove %.60q from "model.env": it is not known to be safe`, name)
 		}
 	}
+	if m.Home != "" && !m.lists(m.Home) {
+		return Checked{}, errors.New(`"model.home" must be the absolute path of a folder that "model.files" covers`)
+	}
 	if c.Kind == LlamaCPP {
 		// With no model, llama.cpp becomes a router, which starts other servers with options of its own.
 		if len(given["--model"]) == 0 {

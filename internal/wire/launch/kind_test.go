@@ -90,6 +90,16 @@ func TestARefusalSaysWhatToChange(t *testing.T) {
 	}
 }
 
+func TestAHomeMustBeMeasured(t *testing.T) {
+	for home, sound := range map[string]bool{"/m/home": true, "/usr/share": false, "/m/../usr/share": false, "home": false} {
+		m := modelWith(soundVLLM)
+		m.Home = home
+		if _, err := m.Check(); (err == nil) != sound {
+			t.Errorf("%s: %v", home, err)
+		}
+	}
+}
+
 func TestReplicasDifferOnlyInTheirDevices(t *testing.T) {
 	m := modelWith(soundLlama, "TZ=UTC")
 	m.Replicas = []Replica{{Env: []string{"CUDA_VISIBLE_DEVICES=0"}}, {Args: []string{"--device", "CUDA1"}}}

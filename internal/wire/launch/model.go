@@ -20,8 +20,11 @@ type Model struct {
 	Server File `json:"server"`
 	// Args are its arguments. {socket} stands for the Unix socket to listen on.
 	Args []string `json:"args"`
-	// Env is its environment, as NAME=value. The platform adds only HOME and TMPDIR, which name its private folder.
+	// Env is its environment, as NAME=value. The platform adds HOME and TMPDIR, which name its private folder,
+	// and a PATH of the server's own folder and the system's, unless Env has one.
 	Env []string `json:"env,omitempty"`
+	// Home is a folder among Files. The private folder starts as a copy of it, so that the server finds its kernels compiled.
+	Home string `json:"home,omitempty"`
 	// Files are the weights and whatever else the server reads. It can read nothing more, but for the machine's system files.
 	Files []File `json:"files,omitempty"`
 	// GPU lets the server use the machine's GPUs.

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"debug/elf"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,7 +14,8 @@ import (
 // operator has installed there must be measured like anything else.
 var systemFiles = []string{
 	"/usr/bin", "/usr/sbin", "/usr/lib", "/usr/lib64", "/usr/libexec", "/usr/share", "/usr/include", "/bin", "/sbin", "/lib", "/lib64",
-	"/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/etc/passwd", "/etc/group", "/etc/nsswitch.conf", "/etc/hosts",
+	"/etc/alternatives", "/etc/ld.so.cache", "/etc/ld.so.conf", "/etc/ld.so.conf.d", "/etc/os-release",
+	"/etc/localtime", "/etc/passwd", "/etc/group", "/etc/nsswitch.conf", "/etc/hosts",
 	"/sys/devices/system/cpu", "/sys/devices/system/node",
 }
 
@@ -22,6 +24,19 @@ var (
 	gpuDevices = []string{"/dev/nvidia*", "/dev/kfd", "/dev/dri", "/dev/accel"}
 	gpuFiles   = []string{"/sys", "/etc/vulkan", "/etc/OpenCL"}
 )
+
+// checkGPUs fails if NVIDIA's driver, under a root folder, has yet to make its device files. It makes them at their first use,
+// which a confined program cannot do. That program would fail, or serve on the CPU in silence.
+func checkGPUs(root string) error {
+	exists := func(path string) bool {
+		_, err := os.Stat(filepath.Join(root, path))
+		return err == nil
+	}
+	if exists("proc/driver/nvidia") && (!exists("dev/nvidiactl") || !exists("dev/nvidia-uvm")) {
+		return errors.New(`NVIDIA's driver has not made its device files: run "nvidia-smi && nvidia-modprobe -u -c 0" as root after each boot`)
+	}
+	return nil
+}
 
 // Home is a folder in memory that a confined program with Writes has to itself, and that ends with it.
 const Home = "/run/blindlot-home"

@@ -62,6 +62,11 @@ func Start(spec Spec, confined bool) (*Process, error) {
 		return &Process{cmd: cmd, program: cmd.Process}, nil
 	}
 
+	if spec.GPU {
+		if err := checkGPUs("/"); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	if cmd.Path, err = exec.LookPath("bwrap"); err != nil {
 		return nil, errors.New("bubblewrap (bwrap) is not installed")

@@ -141,6 +141,24 @@ func TestAGPUsFilesAreShownOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestADriverThatHasMadeNoDeviceFilesIsRefused(t *testing.T) {
+	for files, sound := range map[string]bool{
+		"":                                 true,
+		"dev/kfd":                          true,
+		"proc/driver/nvidia":               false,
+		"proc/driver/nvidia dev/nvidiactl": false,
+		"proc/driver/nvidia dev/nvidiactl dev/nvidia-uvm": true,
+	} {
+		root := t.TempDir()
+		for path := range strings.FieldsSeq(files) {
+			write(t, filepath.Join(root, path), "")
+		}
+		if err := checkGPUs(root); (err == nil) != sound || !sound && !strings.Contains(err.Error(), "nvidia-modprobe") {
+			t.Errorf("with %q: %v", files, err)
+		}
+	}
+}
+
 func TestSwapAndCollectedCoreDumpsAreLeaks(t *testing.T) {
 	const swapOn = "Filename Type\n/swapfile file\n"
 	for name, c := range map[string]struct {
