@@ -132,6 +132,14 @@ func printFleet(w io.Writer, f *api.Status) {
 	if len(f.Unheard) > 0 {
 		fmt.Fprintf(w, "  serving, but their platform is silent\t%s\n", formatSeats(f.Unheard))
 	}
+	for _, seat := range slices.Sorted(maps.Keys(f.Slow)) {
+		speed := f.Slow[seat]
+		fmt.Fprintf(w, "  slow\t%d: its pacing is %v late", seat, speed.Late)
+		if speed.Token > 0 {
+			fmt.Fprintf(w, ", and a token takes %v beside contexts of %d tokens", speed.Token, speed.Batch)
+		}
+		fmt.Fprintln(w)
+	}
 	printCauses(w, "last ended on", f.Causes)
 	printCauses(w, "cannot get a release on", f.FetchErrors)
 	fmt.Fprintf(w, "Keys: gateway epoch %d, token epoch %d, trust root version %d\n", f.GatewayEpoch, f.TokenEpoch, f.RootVersion)

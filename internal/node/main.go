@@ -79,13 +79,16 @@ func serveSeat(ctx context.Context, host *launch.Host, newEngine func(Config, la
 		}
 	}
 	n := New(config, nodeid.Seat(host.Boot.Seat), engine)
-	if machine.Of(ctx) == nil { // The node has the process to itself.
+	if m := machine.Of(ctx); m != nil {
+		n.wheel.Timer = pace.SimulatedTimer(m)
+	} else { // The node has the process to itself.
 		var stop context.CancelFunc
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGTERM, os.Interrupt)
 		defer stop()
 		if n.wheel.Timer, err = pace.ExactTimer(); err != nil {
 			return err
 		}
+		n.wheel.CPU = economy.CPUTime
 		economy.LoosenTimers() // The wheel has an exact timer, and no question waits for another.
 		n.governor = &governor{node: n, load: economy.NewGovernor()}
 	}

@@ -90,6 +90,7 @@ func (n *Node) Health() launch.Health {
 		Answered: n.answered.Load(),
 		Failed:   n.failed.Load(),
 		Slots:    slots,
+		Speed:    launch.Speed{Late: n.wheel.Late()},
 	}
 	if health.Left {
 		health.Handles, health.Port = n.recentHandles(), n.ports.ownPort()

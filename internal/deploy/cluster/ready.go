@@ -83,7 +83,7 @@ func (c *Cluster) FoundLives(ctx context.Context) error {
 	})
 }
 
-// AwaitHealthy waits until every server is ready, every seat is live that the operator has not taken out,
+// AwaitHealthy waits until every server is ready, every seat is live that the operator has not taken out and that does not rest,
 // and every gateway has reached those seats.
 func (c *Cluster) AwaitHealthy(ctx context.Context) error {
 	return Await(ctx, func() error {
@@ -104,7 +104,7 @@ func SeatsServe(status api.Status) error {
 		return fmt.Errorf("%d live seats are failing", len(status.Failing))
 	}
 	for seat, why := range status.NotLive {
-		if why != api.Retired && why != api.HeldOut && why != api.OffShift {
+		if why != api.Retired && why != api.HeldOut && why != api.OffShift && why != api.Resting {
 			return fmt.Errorf("%d of %d seats are live; seat %d: %s", status.Live, status.Seats, seat, why)
 		}
 	}

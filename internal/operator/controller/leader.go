@@ -153,6 +153,7 @@ func (l *leader) plan(d *draft) {
 		for part := range d.fleet.Each() {
 			d.evicted = append(d.evicted, part.Step(now, l.picture(part), l.limits(part))...)
 		}
+		d.fleet.RestSlowSeats(now, l.watch.picture.Load())
 		d.fleet.CloseDeadPools(l.watch.picture.Load())
 		d.markUnheard(l.watch.picture.Load())
 	}

@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 func (l *leader) status(*http.Request, struct{}) (api.Status, error) {
@@ -39,6 +40,12 @@ func (l *leader) describe() api.Status {
 		status.Gone, status.Unreached = f.OnDuty().Missing(picture)
 	}
 	status.Causes, status.FetchErrors = map[attest.Seat]string{}, map[attest.Seat]string{}
+	status.Slow = map[attest.Seat]launch.Speed{}
+	for _, seat := range f.Slow() {
+		status.Slow[seat] = picture.Seat(int(seat)).Speed
+	}
+	resting := f.RestingSeats()
+	status.Live, status.Draining = status.Live-resting.Len(), status.Draining+resting.Len()
 	status.Load = picture.Demand / float64(max(status.Live, 1))
 	for i, r := range f.Releases {
 		status.Releases = append(status.Releases, api.Release{
@@ -55,6 +62,7 @@ func (l *leader) describe() api.Status {
 	for i, part := range f.Parts() {
 		p := l.describePool(part, part.Picture(picture))
 		p.Pool = f.Approved()[i]
+		p.Live -= resting.Len() - resting.Without(p.Roster).Len()
 		if p.Shift = plan.Shift(p.Pool, f.Date); p.Shift != nil {
 			offShift = offShift.With(manifest.NewRoster(p.Shift.MayStop...))
 			p.Live, p.Floor = p.At(f.Date).Live(s.manifest), p.At(f.Date).Floor()
@@ -87,7 +95,7 @@ func (l *leader) describe() api.Status {
 		if seat.State != manifest.Out && (h.Silent || h.Gone && h.Reach == health.Reached) && !f.Sick(seat, h) {
 			status.Unheard = append(status.Unheard, attest.Seat(i))
 		}
-		if seat.State != manifest.Live {
+		if seat.State != manifest.Live || f.Resting(attest.Seat(i)) {
 			status.NotLive[attest.Seat(i)] = whyNotLive(f, i, h)
 			if offShift.Has(attest.Seat(i)) && seat.Hold == "" {
 				status.NotLive[attest.Seat(i)] = api.OffShift
@@ -104,6 +112,8 @@ func (l *leader) describe() api.Status {
 
 func whyNotLive(f *plan.Fleet, i int, h health.Seat) api.Absence {
 	switch s := f.Seats[i]; {
+	case f.Resting(attest.Seat(i)):
+		return api.Resting
 	case s.State == manifest.Draining:
 		return api.Draining
 	case s.Hold == api.Retire:
@@ -154,6 +164,15 @@ func (c *controller) registerMetrics() {
 	gauge("live_seats", "Seats that phones draw.", func(s api.Status) int { return s.Live })
 	gauge("floor_seats", "The fewest live seats that phones accept.", func(s api.Status) int { return s.Floor })
 	gauge("failing_seats", "Live seats that are unwell.", func(s api.Status) int { return len(s.Failing) })
+	gauge("slow_seats", "Seats whose nodes measure themselves as much slower than their peers.", func(s api.Status) int { return len(s.Slow) })
+	gauge("resting_seats", "Seats that are listed as draining because they are slow, or lately were.", func(s api.Status) (n int) {
+		for _, why := range s.NotLive {
+			if why == api.Resting {
+				n++
+			}
+		}
+		return n
+	})
 	gauge("unheard_seats", "Seats that serve although their platform is silent, and so take no orders.", func(s api.Status) int { return len(s.Unheard) })
 	gauge("fleet_unheard", "1 while over half of the seats in service are silent, or missed by gateways.", func(s api.Status) int {
 		if s.FleetUnheard {

@@ -91,7 +91,7 @@ func (n *node) report(health launch.Health) {
 			h.Cause = "its model is slow, silent or wrong, so the node holds questions back until its test passes"
 		}
 		h.Load = float64(health.Busy+health.Queued) / float64(max(health.Slots, 1))
-		h.Slots = health.Slots
+		h.Slots, h.Speed = health.Slots, health.Speed
 	})
 }
 

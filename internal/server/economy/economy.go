@@ -101,7 +101,7 @@ type need struct {
 // NewGovernor returns a Governor for a process that runs on all its processors.
 func NewGovernor() *Governor {
 	now := time.Now()
-	return &Governor{all: processors, at: now, used: cpuTime(), needs: []need{{processors, now}}}
+	return &Governor{all: processors, at: now, used: CPUTime(), needs: []need{{processors, now}}}
 }
 
 const (
@@ -119,7 +119,7 @@ const (
 // was due at the given time.
 func (g *Governor) Look(due time.Time, began, running int) {
 	if g.all > 1 {
-		g.look(due, g.jobsAreLong(cpuTime()-g.used, began, running))
+		g.look(due, g.jobsAreLong(CPUTime()-g.used, began, running))
 	}
 }
 
@@ -130,7 +130,7 @@ func (g *Governor) jobsAreLong(used time.Duration, began, running int) bool {
 }
 
 func (g *Governor) look(due time.Time, long bool) {
-	now, used := time.Now(), cpuTime()
+	now, used := time.Now(), CPUTime()
 	busy := float64(used-g.used) / float64(max(now.Sub(g.at), 1))
 	g.at, g.used = now, used
 	g.backlog = backlog.Swap(false)
@@ -175,7 +175,8 @@ func (g *Governor) next(now time.Time, l load) int {
 	return g.needs[0].processors
 }
 
-func cpuTime() time.Duration {
+// CPUTime returns how much the process has used.
+func CPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/machine"
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link"
 )
@@ -60,11 +61,30 @@ type runtimeTimer struct{ *time.Timer }
 func (t runtimeTimer) Set(at time.Time) { t.Reset(time.Until(at)) }
 func (t runtimeTimer) Wait()            { <-t.C }
 
+// SimulatedTimer returns a Timer that does not fire while a simulated machine is paused, as the runtime's would.
+func SimulatedTimer(m machine.Machine) Timer {
+	return simulatedTimer{runtimeTimer{time.NewTimer(time.Hour)}, m}
+}
+
+type simulatedTimer struct {
+	runtimeTimer
+	machine machine.Machine
+}
+
+func (t simulatedTimer) Wait() {
+	t.runtimeTimer.Wait()
+	running := make(chan struct{})
+	t.machine.AfterFunc(0, func() { close(running) })
+	<-running
+}
+
 // A Wheel is a node's loop. It calls Tickers on the grid, and flushes what those of one instant sent together.
 // It sleeps through instants that have none. The zero Wheel is ready for use.
 type Wheel struct {
 	// Timer, if set, takes the place of one of the runtime's.
 	Timer Timer
+	// CPU, if set, returns the process's CPU time, for Late.
+	CPU func() time.Duration
 
 	mu      sync.Mutex
 	slots   []slot // earliest first
@@ -73,6 +93,7 @@ type Wheel struct {
 	ticking bool // the goroutine will set the timer once this tick is done
 
 	flushers []Flusher // only the wheel's goroutine uses them
+	late     meter
 }
 
 type slot struct {
@@ -154,7 +175,11 @@ func (w *Wheel) run() {
 		w.Timer.Wait()
 		// A process that is behind makes one tick of all the instants that have come.
 		now := time.Now()
-		for s := w.takeDue(nil, now); s.tickers != nil; s = w.takeDue(s.tickers, now) {
+		s := w.takeDue(nil, now)
+		if s.tickers != nil {
+			w.late.note(s.at, now, w.CPU)
+		}
+		for ; s.tickers != nil; s = w.takeDue(s.tickers, now) {
 			for _, t := range s.tickers {
 				t.Tick(&b, s.at, now)
 			}
@@ -189,6 +214,7 @@ func (w *Wheel) rest() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ticking = false
+	w.probeIfLate()
 	if len(w.slots) == 0 {
 		w.running = false
 		return false

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/machine"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/deploy/roles"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -256,6 +257,20 @@ func (m *Machine) Pause() (resume func()) {
 	p := m.latest()
 	p.SetPaused(true)
 	return func() { p.SetPaused(false) }
+}
+
+// Stutter pauses the server and any nodes for 30 ms in each 100, until stop is called.
+func (m *Machine) Stutter() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var stuttering sync.WaitGroup
+	stuttering.Go(func() {
+		for sleep.For(ctx, 70*time.Millisecond) == nil {
+			resume := m.Pause()
+			time.Sleep(30 * time.Millisecond)
+			resume()
+		}
+	})
+	return func() { cancel(); stuttering.Wait() }
 }
 
 // Isolate cuts the machine off from all others, both ways, until heal is called. For other cuts, use the fleet's Net.

@@ -79,6 +79,8 @@ type Health struct {
 	// HearsOfKills says that the node reads the message that its model server was killed.
 	// Only platforms of release 3c689641 read it.
 	HearsOfKills bool `json:"hears_of_kills,omitzero"`
+	// Speed is zero from a node of release 3c689641.
+	Speed Speed `json:"speed,omitzero"`
 	// Engine is zero unless the node fronts a model.
 	Engine EngineHealth `json:"engine,omitzero"`
 }

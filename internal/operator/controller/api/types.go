@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // Prefix begins the path of every call.
@@ -82,6 +83,8 @@ type SeatHealth struct {
 	Load float64 `json:"load,omitempty"`
 	// Slots is how many it has.
 	Slots int `json:"slots,omitempty"`
+	// Speed is what the node has measured of itself. It changes seldom, and is never urgent. Release 3c689641 sends none.
+	Speed launch.Speed `json:"speed,omitzero"`
 	// Crashes counts the exits in a row of this measurement's node.
 	Crashes int `json:"crashes,omitempty"`
 	// Cause says why the node last ended, until it is ready again. It holds nothing of any question.
@@ -284,6 +287,8 @@ const (
 	Unreachable    Absence = "gateways cannot reach it"
 	// Exiting means that the node keeps ending, as it does when its model fails a test question.
 	Exiting Absence = "node or model exits"
+	// Resting means that the node measures itself as much slower than its peers. The manifest lists it as draining.
+	Resting Absence = "resting, since it is slow"
 	// BackingOff means that the seat is well, and waits because it was taken out lately.
 	BackingOff Absence = "waiting to return"
 )
@@ -301,6 +306,8 @@ type Status struct {
 	// Failing lists live seats that are unwell but cannot be taken out, since
 	// the fleet is at its floor.
 	Failing []attest.Seat `json:"failing,omitempty"`
+	// Slow gives the measurements of each seat that is much slower than its peers. NotLive says which of them rest.
+	Slow map[attest.Seat]launch.Speed `json:"slow,omitempty"`
 	// Causes says why nodes that are not ready last ended, in their platforms' words.
 	Causes map[attest.Seat]string `json:"causes,omitempty"`
 	// FetchErrors says why platforms cannot get a release that their seats need.

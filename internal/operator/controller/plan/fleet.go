@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -97,6 +98,8 @@ type Fleet struct {
 	Pools []Course `json:"pools,omitempty"`
 	// Closed are the seats that manifests list as out whatever their State: see CloseDeadPools.
 	Closed manifest.Roster `json:"closed,omitzero"`
+	// Rests are those of slow seats: see RestSlowSeats. The map is never changed in place. A leader of release 3c689641 drops it, and lists those seats as live.
+	Rests map[attest.Seat]Rest `json:"rests,omitempty"`
 	// RequoteBy is when every platform that is heard has learnt of the last trust root that may void its quote: see VoidQuotes.
 	RequoteBy time.Time `json:"requote_by,omitzero"`
 	// Receipts are never changed in place.
@@ -115,6 +118,9 @@ type Fleet struct {
 	smaller   *shift
 	// batched is when routine changes were last made.
 	batched time.Time
+	// compared says which seats are slow, and restRound is when rests last began or ended by that.
+	compared  comparison
+	restRound time.Time
 }
 
 // Limits are the rules that a fleet is run by.
@@ -155,7 +161,7 @@ func (f *Fleet) Same(other *Fleet) bool {
 			(!a.Rollout.running() || f.Clock/storeEvery == other.Clock/storeEvery)
 	}
 	return same(f.course(), other.course()) && slices.EqualFunc(f.Pools, other.Pools, same) &&
-		slices.Equal(f.Seats, other.Seats) && slices.Equal(f.Releases, other.Releases) && f.Closed == other.Closed
+		slices.Equal(f.Seats, other.Seats) && slices.Equal(f.Releases, other.Releases) && f.Closed == other.Closed && maps.Equal(f.Rests, other.Rests)
 }
 
 // Resume moves a stored fleet onto a new leader's clock. Everything keeps the age that it had
@@ -364,6 +370,8 @@ func (f *Fleet) Describe(m *manifest.Manifest) {
 	for i, s := range f.Seats {
 		switch {
 		case f.Closed.Has(attest.Seat(i)):
+		case s.live() && f.Resting(attest.Seat(i)):
+			m.Seats[i] = manifest.SeatEntry{State: manifest.Draining, Release: place[s.Release]}
 		case s.State != manifest.Out:
 			m.Seats[i] = manifest.SeatEntry{State: s.State, Release: place[s.Release]}
 		case s.Hold != "":

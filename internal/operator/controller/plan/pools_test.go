@@ -28,8 +28,8 @@ type pooled struct {
 	table    *health.Table
 	picture  *health.Picture
 	now      time.Time
-	nodes    [50]api.SeatHealth
-	upAt     [50]time.Time
+	nodes    [150]api.SeatHealth
+	upAt     [150]time.Time
 	dead     manifest.Roster
 	bad      attest.Measurement
 	cut      bool // gateways reach no seat
@@ -119,11 +119,13 @@ func (w *pooled) run(d time.Duration) {
 		for part := range w.fleet.Each() {
 			part.Step(w.now, part.Picture(w.picture), limitsOf(part))
 		}
+		w.fleet.RestSlowSeats(w.now, w.picture)
 		w.manifest = amend.Clone(w.manifest)
 		if w.fleet.Describe(w.manifest); w.earlierLog {
 			writeAsEarlierRelease(w.manifest, w.fleet)
 		}
 		w.history.Manifest(0, w.manifest)
+		w.checkRests()
 		for i, p := range w.fleet.Approved() {
 			w.least[i] = min(w.least[i], p.Live(w.manifest))
 		}

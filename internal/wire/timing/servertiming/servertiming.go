@@ -19,6 +19,10 @@ const (
 	Drain = 28 * time.Second
 	// GatewayReport is the longest time between a gateway's reports of the seats that it reaches.
 	GatewayReport = 250 * time.Millisecond
+	// SlowLate is the least lateness of a node's pacing for which its seat may rest. The node then goes on measuring while it is idle.
+	SlowLate = 10 * time.Millisecond
+	// LeastLate is the least that a node reports, so that the reports of sound machines never change.
+	LeastLate = SlowLate / 4
 	// PhoneSilence is how long a relay keeps a phone that acknowledges nothing.
 	PhoneSilence = 2 * time.Second
 	// LateReaderWait is the least that a node keeps an answer after sending its end, however full it is, and even if it has vacated its seat.
