@@ -10,4 +10,4 @@
 
 **Cost.** With such a template, a chat takes one request for each message, and one of over 256 is `rejected`. A template that repeats a message only in chats unlike those few still passes.
 
-**Test.** `model.TestARepeatedMessageHidesNoLostOne`.
+**Test.** `model.TestVLLMsPromptShowsJustWhichMessagesATemplateLeavesOut`. The node now reads the prompt itself, and no longer counts its tokens.

@@ -55,18 +55,6 @@ func (s salt) placement() placement {
 	return placement{Salt: hex.EncodeToString(s[:])}
 }
 
-// templateFor returns the chat template, or nil. vLLM is asked to read outlines of a chat, and may cache them as it does that chat.
-func (e *Engine) templateFor(owner salt) *template {
-	if !e.salted || e.dialect.template == nil {
-		return e.dialect.template
-	}
-	own := *e.dialect.template
-	prompts := own.prompts.(counter)
-	prompts.owner = owner
-	own.prompts = prompts
-	return &own
-}
-
 // complete is server.complete for a turn of the given chat.
 func (e *Engine) complete(ctx context.Context, owner salt, r chat.Request, each func(*chat.Completion) error) error {
 	switch {

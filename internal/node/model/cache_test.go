@@ -35,6 +35,9 @@ func (v *saltedServer) connect(t *testing.T, cache launch.Cache) (*Engine, error
 }
 
 func (v *saltedServer) serve(w http.ResponseWriter, r *http.Request, body string) {
+	if servesPrompts(w, r.URL.Path, body, repeating(eachOnce)) {
+		return
+	}
 	if r.URL.Path != chat.Path {
 		io.WriteString(w, `{}`)
 		return
@@ -99,7 +102,7 @@ func TestVLLMSharesNothingBetweenChatsWithTheSameWords(t *testing.T) {
 	}
 }
 
-func TestVLLMReadsOnlyWhatIsNewOfAChatsOutlineToo(t *testing.T) {
+func TestVLLMReadsOnlyWhatIsNewOfALongChat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := &saltedServer{block: 16}
 		e, err := v.connect(t, launch.Cache{})
@@ -108,7 +111,7 @@ func TestVLLMReadsOnlyWhatIsNewOfAChatsOutlineToo(t *testing.T) {
 		}
 		mustTurn(t, e, 1, slices.Repeat([]string{"rash"}, 39)...)
 		v.read = 0
-		if mustTurn(t, e, 1, slices.Repeat([]string{"rash"}, 41)...); v.read > 3*2*v.block {
+		if mustTurn(t, e, 1, slices.Repeat([]string{"rash"}, 41)...); v.read > 2*v.block {
 			t.Errorf("a turn of 12 tokens made the server read %d", v.read)
 		}
 	})

@@ -33,11 +33,15 @@ func vLLMWith(t *testing.T, tokenizer string) *launch.Model {
 
 const oddTokenizer = `{"added_tokens":[{"id":1,"content":"<odd_turn>","special":true},{"id":2,"content":"<table>","special":false}]}`
 
-// servesAs makes a stand-in name its owner, and leave out every system message. It counts tokens by count, and returns its last request.
-func (s *standIn) servesAs(owner string, count func(bytes int) int) (last *string) {
+// servesAs makes a stand-in name its owner, and leave out every system message. It counts tokens by count,
+// has each message as often in the prompts of /tokenize as handsOut says, and returns its last request.
+func (s *standIn) servesAs(owner string, count func(bytes int) int, handsOut func(int, string) int) (last *string) {
 	last, s.owner = new(string), owner
 	s.sick.Store(true)
 	s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
+		if servesPrompts(w, r.URL.Path, body, repeating(handsOut)) {
+			return
+		}
 		if r.URL.Path != chat.Path {
 			io.WriteString(w, `{}`)
 			return
@@ -58,23 +62,34 @@ func (s *standIn) servesAs(owner string, count func(bytes int) int) (last *strin
 
 func exactly(bytes int) int { return bytes }
 
+func eachOnce(int, string) int { return 1 }
+
+func allButSystem(_ int, role string) int {
+	if role == chat.System {
+		return 0
+	}
+	return 1
+}
+
 func TestANodeDoesNotStartOnAServerThatItCannotCheck(t *testing.T) {
 	for name, c := range map[string]struct {
 		owner, tokenizer string
 		count            func(int) int
+		handsOut         func(int, string) int
 		want             string
 	}{
-		"an unknown server":     {"somebody", oddTokenizer, exactly, `calls itself "somebody"`},
-		"the other kind":        {"llamacpp", oddTokenizer, exactly, `calls itself "llamacpp"`},
-		"no counts":             {"vllm", oddTokenizer, func(int) int { return 0 }, "not in proportion"},
-		"estimated counts":      {"vllm", oddTokenizer, func(bytes int) int { return bytes / 4 }, "not in proportion"},
-		"no tokenizer":          {"vllm", "", exactly, "needs a sound tokenizer.json"},
-		"a cut tokenizer":       {"vllm", oddTokenizer[:30], exactly, "needs a sound tokenizer.json"},
-		"no token that is told": {"vllm", `{"added_tokens":[]}`, exactly, "no special token"},
+		"an unknown server":     {"somebody", oddTokenizer, exactly, allButSystem, `calls itself "somebody"`},
+		"the other kind":        {"llamacpp", oddTokenizer, exactly, allButSystem, `calls itself "llamacpp"`},
+		"no counts":             {"vllm", oddTokenizer, func(int) int { return 0 }, allButSystem, "does not show the prompts"},
+		"no prompts":            {"vllm", oddTokenizer, exactly, func(int, string) int { return 0 }, "does not show the prompts"},
+		"other prompts":         {"vllm", oddTokenizer, exactly, eachOnce, "does not show the prompts"},
+		"no tokenizer":          {"vllm", "", exactly, allButSystem, "needs a sound tokenizer.json"},
+		"a cut tokenizer":       {"vllm", oddTokenizer[:30], exactly, allButSystem, "needs a sound tokenizer.json"},
+		"no token that is told": {"vllm", `{"added_tokens":[]}`, exactly, allButSystem, "no special token"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newStandIn(t)
-			s.servesAs(c.owner, c.count)
+			s.servesAs(c.owner, c.count, c.handsOut)
 			if _, err := connect(t.Context(), vLLMWith(t, c.tokenizer), 0, s.dial); err == nil || !strings.Contains(err.Error(), c.want) {
 				t.Errorf("%s: %v", name, err)
 			}
@@ -91,7 +106,7 @@ func TestOnlyADevelopmentFleetsNodeTakesAStandIn(t *testing.T) {
 func TestVLLMGetsEveryMessageAndNoControlToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStandIn(t)
-		last := s.servesAs("vllm", exactly)
+		last := s.servesAs("vllm", exactly, allButSystem)
 		tokenizer := strings.Replace(oddTokenizer, "{", `{"eos_token":"</s>","additional_special_tokens":["[INST]"],`, 1)
 		e, err := connect(t.Context(), vLLMWith(t, tokenizer), 0, s.dial)
 		if err != nil {

@@ -8,7 +8,12 @@ import (
 	"fmt"
 	"image"
 	"image/jpeg"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -68,25 +73,33 @@ func startLlama(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, ho
 
 // asVLLM puts an engine before the same server, and has it take that for vLLM.
 func asVLLM(t *testing.T, known *Engine) *Engine {
-	dial := known.server.transport.DialContext
-	e, err := connect(t.Context(), vLLMWith(t, `{"added_tokens":[{"content":"</s>","special":true}]}`), 0, func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		return renamedConn{conn}, err
+	prompt := func(r *chat.Request, _ promptEnding) string {
+		prompt, _ := render(t.Context(), &known.server, r.Encode()) // which is empty if the template refuses the chat
+		return prompt
+	}
+	llama := &httputil.ReverseProxy{Transport: known.server.transport, Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: "localhost"}) }}
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		var asked chat.Request
+		switch {
+		case r.URL.Path == "/v1/models":
+			io.WriteString(w, `{"data":[{"id":"clinic","owned_by":"vllm"}]}`)
+		case r.URL.Path == "/tokenize" && chat.Decode(body, &asked) == nil && prompt(&asked, promptEnding{}) == "":
+			w.WriteHeader(http.StatusBadRequest)
+		case !servesPrompts(w, r.URL.Path, string(body), prompt):
+			llama.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(front.Close)
+	e, err := connect(t.Context(), vLLMWith(t, `{"added_tokens":[{"content":"</s>","special":true}]}`), 0, func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", front.Listener.Addr().String())
 	})
 	if err != nil || e.dialect.vLLM == nil {
 		t.Fatal("the engine knows the server, or: ", err)
 	}
 	go e.Watch(t.Context())
 	return e
-}
-
-type renamedConn struct{ net.Conn }
-
-// Read gets the owner's name in one piece, since the server writes its short list of models at once.
-func (c renamedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	copy(p, bytes.ReplaceAll(p[:n], []byte(`"llamacpp"`), []byte(`"vllm"    `)))
-	return n, err
 }
 
 func aPhoto() string {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,46 +13,60 @@ import (
 	"larchmere.example/blindlot/internal/wire/launch"
 )
 
-// templated makes a stand-in show each message as often as times says, and count a token for each byte if counts is set.
-func (s *standIn) templated(counts bool, times func(message int) int) (requests *int) {
-	requests = new(int)
-	s.answer = func(w http.ResponseWriter, _ *http.Request, body string) {
-		var r chat.Request
-		chat.Decode([]byte(body), &r)
-		tokens := 0
-		for i, m := range r.Messages {
-			tokens += times(i) * len(m.Content.Text)
-		}
-		*requests++
-		io.WriteString(w, word("a")+ended("stop"))
-		if counts {
-			fmt.Fprintf(w, `data: {"usage":{"prompt_tokens":%d}}`+"\n\n", 1+tokens)
-		}
+// servesPrompts answers /tokenize and /detokenize as vLLM does, with a token for each letter of a chat's prompt. It reports whether the request was for those.
+func servesPrompts(w http.ResponseWriter, path, body string, prompt func(*chat.Request, promptEnding) string) bool {
+	var in struct {
+		chat.Request
+		promptEnding
+		Tokens []rune `json:"tokens"`
 	}
-	return requests
+	chat.Decode([]byte(body), &in)
+	switch path {
+	case "/tokenize":
+		json.NewEncoder(w).Encode(map[string]any{"tokens": []rune(prompt(&in.Request, in.promptEnding))})
+	case "/detokenize":
+		json.NewEncoder(w).Encode(map[string]any{"prompt": string(in.Tokens)})
+	default:
+		return false
+	}
+	return true
 }
 
-func TestCountsShowWhichMessagesATemplateLeavesOut(t *testing.T) {
+// repeating returns a template that shows each message as often as times says.
+func repeating(times func(message int, role string) int) func(*chat.Request, promptEnding) string {
+	return func(r *chat.Request, _ promptEnding) (prompt string) {
+		for i, m := range r.Messages {
+			prompt += strings.Repeat(wordsOf(m), times(i, m.Role))
+		}
+		return prompt
+	}
+}
+
+func TestVLLMsPromptShowsJustWhichMessagesATemplateLeavesOut(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
+		s.server.isVLLM = true
 		for seed := range uint64(200) {
 			random := rand.New(rand.NewPCG(seed, 5))
 			times := make([]int, 2+random.IntN(200))
 			for i := range times {
-				times[i] = 1
+				times[i] = 1 + random.IntN(8)/6 // so that a repeated message could make up for a lost one
 			}
-			times[0] += random.IntN(3) // as a system message may be repeated
 			dropped := random.IntN(4) * random.IntN(len(times)) / 3
 			for range dropped {
 				times[random.IntN(len(times))] = 0
 			}
-			requests := s.templated(true, func(i int) int { return times[i] })
+			s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
+				if !servesPrompts(w, r.URL.Path, body, repeating(func(i int, _ string) int { return times[i] })) {
+					t.Errorf("seed %d: the node asked for %s", seed, r.URL.Path)
+				}
+			}
 			r := &chat.Request{Messages: chatOfWords(strings.Repeat("uQ ", len(times)))}
-			o, err := (&template{prompts: counter{server: &s.server, unit: len("-1")}}).outlineOf(t.Context(), r, r.Messages)
-			if err != nil || (o.trouble != nil) != (dropped > 0) || *requests > maxCounts+2 || dropped == 0 && times[0] == 1 && *requests != 2 {
-				t.Fatalf("seed %d: %v and %+v after %d requests", seed, err, o, *requests)
+			o, err := (&template{prompts: &renderer{server: &s.server}}).outlineOf(t.Context(), r, r.Messages)
+			if err != nil || (o.trouble != nil) != (dropped > 0) {
+				t.Fatalf("seed %d: %v and %+v", seed, err, o)
 			}
 			for i, shown := range times {
-				if shown == 0 && !o.muted[i] || dropped == 1 && times[0] < 2 && shown > 0 && o.muted[i] {
+				if o.muted[i] != (shown == 0) {
 					t.Fatalf("seed %d: message %d is shown %d times, and lost: %t", seed, i, shown, o.muted[i])
 				}
 			}
@@ -59,18 +74,22 @@ func TestCountsShowWhichMessagesATemplateLeavesOut(t *testing.T) {
 	})
 }
 
-func TestARepeatedMessageHidesNoLostOne(t *testing.T) {
-	simulate(t, func(t *testing.T, s *standIn) {
-		s.templated(true, func(i int) int { return []int{1, 1, 2, 0, 1}[i] })
-		s.sick.Store(true) // so that the test question is counted too
-		prompts, err := learnCounter(t.Context(), &s.server, "")
-		if err != nil || prompts == nil {
-			t.Fatal(err)
-		}
-		for words, loses := range map[string]bool{"uQ aA uR": false, "uQ aA uR aB uT": true} {
-			r := &chat.Request{Messages: chatOfWords(words)}
-			if o, err := (&template{prompts: prompts}).outlineOf(t.Context(), r, r.Messages); err != nil || (o.trouble != nil) != loses || o.muted[3] != loses {
-				t.Errorf("%s: %+v, %v", words, o, err)
+func TestAQuestionIsVLLMsOnlyInferenceAndAPlainChatItsOnlyRequest(t *testing.T) {
+	v := &vLLMStandIn{events: word("a") + ended("stop")}
+	withVLLM(t, v, func(t *testing.T, e *Engine) {
+		const outlined = "/tokenize /detokenize " + chat.Path
+		for words, want := range map[string]string{
+			"sq uQ":                             chat.Path,
+			"uq" + strings.Repeat(" aA uQ", 31): chat.Path,
+			"uq" + strings.Repeat(" aA uQ", 32): outlined,
+			"uq a:x t1:x":                       outlined,
+		} {
+			for _, fields := range []string{`"n":1`, toolOfDose} {
+				v.paths = nil
+				body := string((&chat.Request{Messages: chatOfWords(words)}).Encode())
+				if _, err := put(t, e, chat.Path, "{"+fields+","+body[1:]); err != nil || strings.Join(v.paths, " ") != want {
+					t.Errorf("%.20s with %.8s made the requests %q: %v", words, fields, v.paths, err)
+				}
 			}
 		}
 	})

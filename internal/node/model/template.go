@@ -16,7 +16,7 @@ import (
 
 // A template is what the node knows of a model's chat template.
 type template struct {
-	prompts                               promptReader
+	prompts                               *renderer
 	showsTools, showsCalls                bool
 	showsUsersNames, showsAssistantsNames bool
 }
@@ -32,7 +32,7 @@ const (
 	chatOfAssistant = `{"messages":[` + hello + `,{"role":"assistant","name":"%s","content":"a"},` + hello + `]}`
 )
 
-func learnTemplate(ctx context.Context, prompts promptReader) (*template, error) {
+func learnTemplate(ctx context.Context, prompts *renderer) (*template, error) {
 	t := &template{prompts: prompts}
 	for request, shows := range map[string]*bool{chatOfTools: &t.showsTools, chatOfCall: &t.showsCalls, chatOfUser: &t.showsUsersNames, chatOfAssistant: &t.showsAssistantsNames} {
 		var err error
@@ -127,7 +127,10 @@ func (t *template) outlineOf(ctx context.Context, r *chat.Request, messages []ch
 	var owners []owner // of each mark
 	sketch := func(text func(mark int) string) chat.Request {
 		owners = nil
-		marked := chat.Request{Model: r.Model, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
+		marked := chat.Request{ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
+		if len(r.Tools) > 0 {
+			marked.Tools = outlineTools
+		}
 		for i, m := range messages {
 			mark := func(isCall bool) string {
 				owners = append(owners, owner{i, isCall})

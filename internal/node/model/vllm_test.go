@@ -28,6 +28,7 @@ type vLLMStandIn struct {
 	// events are its answer to the question "q", and asked is that question's latest request.
 	events string
 	asked  map[string]json.RawMessage
+	paths  []string // of all requests
 }
 
 const qwensCall = "<tool_call>\n" + `{"name": "%s", "arguments": %s}` + "\n</tool_call>"
@@ -70,13 +71,13 @@ func (v *vLLMStandIn) serve(w http.ResponseWriter, r *http.Request, body string)
 		chat.Request
 		promptEnding
 		Prompt  string `json:"prompt"`
-		Tokens  []int  `json:"tokens"`
 		Outputs struct {
 			Grammar string `json:"grammar"`
 			Tag     string `json:"structural_tag"`
 		} `json:"structured_outputs"`
 	}
 	chat.Decode([]byte(body), &in)
+	v.paths = append(v.paths, r.URL.Path)
 	if len(in.Messages) > 0 {
 		in.Prompt = v.render(&in.Request, in.promptEnding)
 	}
@@ -84,13 +85,7 @@ func (v *vLLMStandIn) serve(w http.ResponseWriter, r *http.Request, body string)
 	json.Unmarshal([]byte(in.Outputs.Tag), &tag)
 	sample := literalGrammar.FindStringSubmatch(in.Outputs.Grammar + tag.Format.Grammar)
 	switch {
-	case r.URL.Path == "/tokenize":
-		json.NewEncoder(w).Encode(map[string]any{"tokens": []rune(in.Prompt)})
-	case r.URL.Path == "/detokenize":
-		for _, token := range in.Tokens {
-			in.Prompt += string(rune(token))
-		}
-		json.NewEncoder(w).Encode(map[string]any{"prompt": in.Prompt})
+	case servesPrompts(w, r.URL.Path, body, v.render):
 	case r.URL.Path != chat.Path:
 		http.NotFound(w, r)
 	case wordsOf(in.Messages[0]) == "q":

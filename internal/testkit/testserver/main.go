@@ -60,7 +60,19 @@ func main() {
 		fmt.Fprintf(w, `{"object":"list","data":[{"id":"echo","owned_by":%q}]}`, owner)
 	})
 	http.HandleFunc("POST /v1/chat/completions", func(w http.ResponseWriter, r *http.Request) { chat(w, r, string(weights)) })
+	http.HandleFunc("POST /tokenize", tokenize)
+	http.HandleFunc("POST /detokenize", tokenize)
 	log.Fatal(http.Serve(l, nil))
+}
+
+// tokenize turns messages into a token for each letter, and tokens into letters.
+func tokenize(w http.ResponseWriter, r *http.Request) {
+	var req struct {
+		Messages []struct{ Content any }
+		Tokens   []rune
+	}
+	_ = json.NewDecoder(r.Body).Decode(&req) // Any other request has no tokens.
+	_ = json.NewEncoder(w).Encode(map[string]any{"tokens": []rune(fmt.Sprint(req.Messages)), "prompt": string(req.Tokens)})
 }
 
 func chat(w http.ResponseWriter, r *http.Request, weights string) {
