@@ -9,6 +9,7 @@ package mockvllm
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"hash/maphash"
 	"net/http"
@@ -31,6 +32,9 @@ type Server struct {
 	Step time.Duration
 	// EachToken ignores a request's "stream_interval", so that each token has an event, as on llama.cpp.
 	EachToken bool
+	// Script, if set, may answer a chat in place of its Order. It returns when the first token is due, with all the tokens
+	// and the time between them. With no tokens it leaves the chat to the Server.
+	Script func(ctx context.Context, salt string, messages []json.RawMessage) (tokens []string, step time.Duration) `json:"-"`
 
 	answers, probes, tokens, sent atomic.Int64
 	// renderings are the latest prompts that were tokenized, and rendered counts them all.
@@ -161,6 +165,11 @@ func (s *Server) complete(w http.ResponseWriter, req *http.Request) {
 	step := cmp.Or(s.Step, 20*time.Millisecond)
 	joined, timer := time.Now().Truncate(step).Add(step), time.NewTimer(0)
 	defer timer.Stop()
+	if s.Script != nil {
+		if tokens, own := s.Script(req.Context(), r.Salt, r.Messages); tokens != nil {
+			a.tokens, step, joined = tokens, own, time.Now().Add(-own)
+		}
+	}
 	var events []byte
 	for a.at < len(a.tokens) {
 		before := a.at
