@@ -231,6 +231,8 @@ func (c *Call) finish(now Time, err error) Done {
 		err = &Error{Unavailable, veiled{"the question's region is out of reach, while another answers", causeOf(err)}}
 	} else if issued := c.device.routes.issued; errors.Is(err, question.ErrNoReply) && issued.After(c.began) && now.Steady.Sub(issued) < signalLasts {
 		err = Errorf(Unavailable, "the question's token came too late")
+	} else if CodeOf(err) == Offline && !noRoute(err) && c.device.routes.full(now, c.began) {
+		err = &Error{Busy, veiled{"the service has no room, and has stopped replying", causeOf(err)}}
 	}
 	return Done{err}
 }
@@ -254,6 +256,7 @@ func (c *Call) facts(now Time) question.Facts {
 		Trip:         c.driver.Trip(),
 		NoAcks:       within(stockLasts, d.routes.missedAck, now),
 		Strained:     within(strainLasts, d.routes.overloaded, now),
+		Crowded:      within(strainLasts, d.routes.crowded, now),
 		Short:        within(admissionLasts, d.routes.short, now) && snap.drawable != nil && c.lot(snap).from != nil,
 		Wary:         c.seat.wary && snap.drawable != nil && c.lot(snap).from != nil,
 		Waiting:      d.backingOff,

@@ -16,6 +16,7 @@ const (
 	// It may be upgraded, or only have lacked a view.
 	stockLasts = 10 * time.Minute
 	// For strainLasts after a refusal for overload, a phone hedges late and draws nothing ahead of its view.
+	// The refusal of an early copy stops only those.
 	strainLasts = 30 * time.Second
 	// For admissionLasts, each new draw needs a view of its own, so that relays can refuse it before it is made.
 	admissionLasts = 5 * time.Second
@@ -87,12 +88,20 @@ type routes struct {
 	missedAck  time.Time
 	issued     time.Time // when an issuer last gave a good reply, by the steady clock
 	overloaded time.Time
+	crowded    time.Time // when a relay last refused an early copy
 	outage     time.Time // when relays last had no gateway for one of several questions
 	short      time.Time // when a server last told of a shortage, or a question found a node busy at a second or later attempt
 }
 
 func within(d time.Duration, at time.Time, now Time) bool {
 	return !at.IsZero() && now.Wall.Sub(at).Abs() < d
+}
+
+// full reports whether a server has refused the device during a call that began at a steady time, or shortly before.
+// Servers that have no room also drop connections, so silence then does not show that the phone is offline.
+func (r *routes) full(now Time, began time.Time) bool {
+	lately := now.Steady.Sub(began) + admissionLasts
+	return within(lately, r.overloaded, now) || within(lately, r.crowded, now)
 }
 
 // isStock reports whether a relay only forwards, with no heartbeat and no view beside its reply.

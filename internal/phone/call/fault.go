@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"syscall"
 	"time"
 
@@ -75,8 +76,15 @@ func linkFault(err error, unsent bool, now time.Time) question.Fault {
 		words += ": " + errno.Error()
 	}
 	f := fault(question.Offline, Offline, veiled{words, err})
-	f.NoRoute = errno == syscall.ENETUNREACH || isUnknownName
+	f.NoRoute = noRoute(err)
 	return f
+}
+
+// noRoute reports whether the phone's own system says that it cannot reach a server. A refusal or a reset shows that it can.
+func noRoute(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	_, isUnknownName := errors.AsType[*net.DNSError](err)
+	return isUnknownName || slices.Contains([]syscall.Errno{syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.ENETDOWN, syscall.EADDRNOTAVAIL, syscall.EPERM, syscall.EACCES}, errno)
 }
 
 // overloadFault is a server's word that it has no room, and that the device should stay away for so long.

@@ -118,7 +118,7 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 		result.Fault = c.roomFault(now, r.pool, result)
 	}
 	if result.Fault != nil {
-		if r.Need == question.ViewOnly && result.Fault.Cause == question.Overloaded {
+		if r.Need == question.ViewOnly && result.Fault.Cause == question.Overloaded && !c.machine.Surplus(r.ID, *result.Fault) {
 			r.sharing.refused(now, r, *result.Fault)
 		}
 		result.Fault.Repeated = repeated

@@ -200,7 +200,7 @@ func (c *Call) newRequest(now Time, s question.Send) (*Request, *question.Fault)
 	if s.Need != question.Issuer && !trustroot.IsWhole(x.Server) {
 		x.Priority = s.Priority // An issuer must not learn that a question waits for its tokens.
 	}
-	if x.WithView || s.Need == question.ViewOnly {
+	if x.WithView || s.Need == question.ViewOnly || x.Priority == refusal.Early {
 		x.ViewPriority = s.ViewPriority
 	}
 	return x, nil
@@ -350,7 +350,9 @@ func (c *Call) release(r *request) {
 // fail reports a fault of a request, or with ID 0 of the Machine's present action.
 func (c *Call) fail(now Time, id question.ID, fault question.Fault) {
 	c.drop(id)
-	if fault.Cause == question.Overloaded {
+	if c.machine.Surplus(id, fault) {
+		c.device.routes.crowded = now.Wall
+	} else if fault.Cause == question.Overloaded {
 		c.device.routes.noteOverload(now, now.Wall)
 	}
 	// Only a device with several questions in flight asks often enough to raise the steering alarm in one burst.

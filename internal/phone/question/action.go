@@ -82,7 +82,7 @@ type Send struct {
 	QUIC, Urgent bool
 	// Ack asks the server for a sign of life as soon as it has the request. A stock relay is asked for none.
 	Ack bool
-	// Priority tells an overloaded relay what the refusal of a connection would cost, and ViewPriority that of any view.
+	// Priority tells an overloaded relay what the refusal of a connection would cost, and ViewPriority that of any view or early copy.
 	Priority, ViewPriority refusal.Priority
 
 	// WithView asks for the relay's view too, and AcceptUnproven says that one without a proof will do.

@@ -43,7 +43,7 @@ const (
 
 type backOff struct {
 	failures  int // in a row, at this seat
-	overloads int
+	standing  standing
 	until     time.Time     // nothing new is sent before
 	progress  time.Time     // when the call began, or its last chunk came
 	slept     time.Duration // how long the app has been suspended since then, up to its linger
@@ -73,8 +73,8 @@ func (b *backOff) disprove(causes ...Cause) {
 	}
 }
 
-// pause sets the wait that follows a failure.
-func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
+// pause sets the wait that follows a failure at a relay.
+func (m *Machine) pause(now time.Time, f Facts, relay string, fault Fault) {
 	b := &m.backOff
 	b.count(now, fault)
 	if m.call.Goal != Answer && b.failures >= fewTries && !f.Elsewhere {
@@ -90,10 +90,10 @@ func (m *Machine) pause(now time.Time, f Facts, fault Fault) {
 		// No server may make the question stay away until its node has stopped the answer.
 		b.until = now.Add(min(wait, nextResume))
 		if fault.Cause == Overloaded {
-			b.overloads++ // Any view that it needs then goes first too.
+			b.standing = b.standing.after(fault) // Any view that it needs then goes first too.
 		}
 	case fault.Cause == Overloaded:
-		m.stayAway(now, f, wait, fault)
+		m.stayAway(now, f, relay, wait, fault)
 	default:
 		m.sleep(now, f, wait)
 	}
@@ -127,7 +127,7 @@ func (m *Machine) waitForAnswer(now time.Time, f Facts, fault Fault) {
 		// Most gateways have lost the seat, so no other relay is worth trying in a hurry.
 		wait, m.backOff.failures = m.seat.evictedFor, max(m.backOff.failures, 2*quickTries)
 	}
-	m.pause(now, f, fault)
+	m.pause(now, f, "", fault)
 	switch lost := m.seat.struck.Add(max(wait, m.call.Linger)); {
 	case !now.Before(lost):
 		m.giveUp()

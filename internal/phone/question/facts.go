@@ -53,8 +53,8 @@ type Facts struct {
 	Trip time.Duration
 	// NoAcks says that something on the way has lately held back an ack, so none can be counted on.
 	NoAcks bool
-	// Strained says that a server has recently refused this device for overload.
-	Strained bool
+	// Strained says that a server has recently refused this device for overload, and Crowded that one has refused an early copy.
+	Strained, Crowded bool
 	// Short says that some pool may be short of nodes. A question then asks a gateway for room before it draws,
 	// since at a full seat it would spend redraws, and its failure would count toward the steering alarm.
 	Short bool

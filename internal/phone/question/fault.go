@@ -12,6 +12,9 @@ const (
 	// A seat is left after this many refusals in a row, each through another relay: one gateway may be cut off from
 	// a healthy seat. One more is needed once the answer has started, since leaving wastes it.
 	deadStrikes = 2
+	// Gateways cannot tell a starved seat from a dead one. So one that has begun the answer, or whose fleet is full,
+	// must also have been out of reach for slowSeatWait, unless the manifest has it out.
+	slowSeatWait, slowSeatPoll = time.Second, 300 * time.Millisecond
 	// deadMoves is how many dead seats in a row a question leaves before it waits for the manifest to drop the rest.
 	deadMoves = 2
 	// maxSearch is through how many relays a question looks for an answer that a gateway says is not held.
@@ -72,12 +75,15 @@ func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
 	m.wantView = m.wantView || fault.Unreached || fault.Expired
 	// Several issuers have failed already, so this is no first failure.
 	m.backOff.failures = max(m.backOff.failures, quickTries)
-	m.backOff.overloads++
-	m.pause(now, f, fault)
+	if fault.Cause == Overloaded {
+		m.backOff.standing = waiting
+	}
+	m.pause(now, f, "", fault)
 }
 
 // Failed reports the failure of a request, or with ID 0 that of the last action.
 func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
+	surplus := m.Surplus(id, fault)
 	r := m.requests.remove(id)
 	if r.answered.IsZero() && (fault.Cause == Offline || fault.Cause == Path || fault.Reset) {
 		// A relay's heartbeats hide an upload that does not reach it, until the relay gives that up.
@@ -89,6 +95,10 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 	}
 	if fault.Spent && m.seat.sealed {
 		m.token = consumed
+	}
+	if surplus {
+		m.withdraw(now, r)
+		return
 	}
 	if id != 0 && fault.Cause >= Seat {
 		m.backOff.disprove(Offline, OldView)
@@ -162,10 +172,10 @@ func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	switch {
 	case fault.Reset && m.countReset(now, f, r):
 		m.giveUp()
-	case replaced && (fault.RetryAfter < giveUpWait || m.backOff.overloads == 0 || m.requests.acknowledged()):
-		m.backOff.overloads++
+	case replaced && (fault.RetryAfter < finalWait || m.backOff.standing == unjudged || m.requests.acknowledged()):
+		m.backOff.standing = m.backOff.standing.after(fault)
 	default:
-		m.pause(now, f, fault)
+		m.pause(now, f, r.relay, fault)
 	}
 }
 
@@ -208,6 +218,9 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		m.waitForAnswer(now, f, fault)
 	case m.seat.strikes < needed && !f.View.Bars:
 		m.backOff.count(now, fault)
+	case (m.seat.held || f.Strained || f.Crowded) && !f.View.Bars && now.Sub(m.seat.struck) < slowSeatWait:
+		m.backOff.count(now, fault)
+		m.backOff.until = now.Add(m.jitter(slowSeatPoll))
 	case m.amongTheDead(now):
 		m.seat.misses++ // The whole pool may be dead.
 		m.leave(1)
@@ -395,7 +408,7 @@ func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 	if m.requests.alive(Part) {
 		// Another copy is on its way. A message that came before it waits a little, and is sent again.
 		if r.need == Message {
-			m.pause(now, f, fault)
+			m.pause(now, f, r.relay, fault)
 		}
 		return
 	}
@@ -416,7 +429,7 @@ func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 		m.lose(fault, false) // The node lets the whole question take the waiting one's place.
 	case fault.Cause != PartMissing:
 		m.requests.shun(r.relay)
-		m.pause(now, f, fault)
+		m.pause(now, f, r.relay, fault)
 	}
 }
 

@@ -20,7 +20,7 @@ func TestARequestsPriorityRisesWithWhatItsRefusalWouldCost(t *testing.T) {
 		want  []priorities // of each request, when all are refused
 	}{
 		"a refresh":              {func(w *world) { w.call.Goal = Refresh }, []priorities{{refusal.Spare, refusal.Unstated}}},
-		"a preparation":          {func(w *world) { w.call.Goal = Prepare }, []priorities{spare, spare}},
+		"a preparation":          {func(w *world) { w.call.Goal = Prepare }, []priorities{spare}},
 		"a new question":         {func(*world) {}, []priorities{fresh, fresh, waiting, waiting}},
 		"one that drew ahead":    {func(w *world) { w.Seated(Seating{Ahead: true}) }, []priorities{fresh, fresh, waiting}},
 		"a later turn of a chat": {func(w *world) { w.Seated(Seating{Later: true}) }, []priorities{{refusal.Begun, refusal.Spare}, begun, begun}},

@@ -183,7 +183,7 @@ func (m *Machine) Viewed(id ID, doubtful bool) {
 // Replied reports that a request for a view, an opinion, a bundle or a part has ended well.
 func (m *Machine) Replied(now time.Time, id ID, bundle []byte) {
 	r := m.requests.remove(id)
-	m.backOff.overloads = 0
+	m.backOff.standing = unjudged
 	if m.reason.Reset {
 		m.backOff.until = now // It was only a guess that all relays are overloaded.
 	}

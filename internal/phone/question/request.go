@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -32,6 +33,10 @@ type request struct {
 	withView bool
 	// doublings is the number of silences in a row that came before it.
 	doublings int
+	// silence is how long the request of which it is a copy had been silent, or zero. early says that this was under refusal.EarlyFor.
+	silence time.Duration
+	early   bool
+	lastTry bool // it follows a final refusal
 
 	sent, heard  time.Time
 	answered     time.Time // when its last chunk came, or zero
@@ -53,6 +58,7 @@ type requests struct {
 	last ID
 	// misjudged says that a doubted request has come back to life. Something is slow, and hedges would add to its load.
 	misjudged bool
+	crowded   bool // a relay has refused an early copy
 	// longestGap is the longest silence in mid-answer that has so proved to be slowness.
 	longestGap time.Duration
 	transports transports
@@ -92,18 +98,24 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	if s.Need == Message {
 		m.seat.checked = false
 	}
+	r.silence = rs.silence(now, s.Need)
+	r.early = 0 < r.silence && r.silence < refusal.EarlyFor && s.Need != Issuer && !m.seat.held
+	r.lastTry = m.backOff.standing == turnedAway
 	rs.open = append(rs.open, r)
 
 	s.ID = r.id
 	s.Relay = rs.relay
 	s.Avoid = rs.avoid
-	s.Priority, s.ViewPriority = m.priorities()
+	s.Priority, s.ViewPriority = m.priorities(r)
 	r.overTCP = rs.transports.tcp
 	s.QUIC = s.Need != Issuer && !r.overTCP
 	s.Urgent = s.QUIC && m.call.Goal == Answer
 	// In an overload, one silence is put down to the relay. But a QUIC connection that has died would take every further request.
-	s.Fresh = rs.linkInDoubt && (!f.Strained || m.letIn() && rs.silences > 1)
-	rs.linkInDoubt = false
+	// An early copy is worth no other relay's connection.
+	if !r.early || f.Relays == 1 {
+		s.Fresh = rs.linkInDoubt && (!f.Strained || m.letIn() && rs.silences > 1)
+		rs.linkInDoubt = false
+	}
 	return s
 }
 

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A script tells one question's story. A line that starts with "->" is the action that the Machine must give next,
@@ -253,7 +255,7 @@ func (w *world) next() string {
 		}
 		return fmt.Sprintf("send #%d %s via %s", a.ID, need, w.route(a)) + flags(map[string]bool{
 			"+view": a.WithView && a.Need != ViewOnly, "unproven": a.AcceptUnproven, "guard": a.Guard,
-			"bare": a.Bare, "patient": a.Patient, "fresh": a.Fresh,
+			"bare": a.Bare, "patient": a.Patient, "fresh": a.Fresh, "early": a.Priority == refusal.Early,
 		})
 	case Wait:
 		if a.Until.IsZero() {

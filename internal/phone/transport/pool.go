@@ -273,7 +273,7 @@ func (t *Transport) NetworkChanged() {
 		c.retire()
 	}
 	t.network++
-	t.udpWorks.Store(false)
+	t.udp.Store(udpUntried)
 	t.trips.Reset()
 	t.conns = nil
 	t.tickets = nil
@@ -305,7 +305,7 @@ func (t *Transport) Release() Kept {
 	kept := Kept{Tickets: t.tickets, trips: t.trips.load()}
 	t.tickets = nil
 	for _, ticket := range kept.Tickets {
-		ticket.udpWorks = t.udpWorks.Load()
+		ticket.udpWorks = t.udp.Load() == udpWorks
 	}
 	t.conns = slices.DeleteFunc(t.conns, func(c *Conn) bool {
 		if !c.idle() {
@@ -325,7 +325,7 @@ func (t *Transport) Adopt(kept Kept) {
 		c.owner.Store(t)
 	}
 	if slices.ContainsFunc(kept.Tickets, func(k *Ticket) bool { return k.udpWorks }) {
-		t.udpWorks.Store(true)
+		t.udp.Store(udpWorks)
 	}
 	if kept.trips.measured {
 		t.trips.store(kept.trips)

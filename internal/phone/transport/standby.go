@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 const (
@@ -15,8 +17,15 @@ const (
 	// A handshake that has begun gets lossGraces more, to make up for a lost packet.
 	lossGraces = 6
 	// Where UDP has worked, silence more likely means a busy relay, to which a second connection would only add work.
-	// TCP is then dialled after headStart, or as soon as QUIC fails.
-	headStart = 250 * time.Millisecond
+	// The same holds for an early copy, unless UDP has failed. TCP is then dialled after headStart, or as soon as QUIC fails.
+	headStart = refusal.EarlyFor
+)
+
+// These say what became of the last QUIC handshake on the present network.
+const (
+	udpUntried int32 = iota
+	udpWorks
+	udpFails
 )
 
 var errQUICSilent = errors.New("the server did not answer over QUIC")
@@ -53,14 +62,14 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 	if err == nil {
 		_ = resp.Body.Close() // TCP was ready a moment sooner
 	}
-	refusal := refusalIn(err)
-	if refusal != nil {
-		t.udpWorks.Store(true)
+	refused := refusalIn(err)
+	if refused != nil {
+		t.udp.Store(udpWorks)
 		cancel()
 	}
 	result := <-standby
 	if result.conn == nil {
-		return nil, cmp.Or(refusal, result.err, err, errQUICSilent)
+		return nil, cmp.Or(refused, result.err, err, errQUICSilent)
 	}
 	return r.exchange(r.ctx, result.conn.nextTurn(r.options.Brief))
 }
@@ -86,7 +95,8 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 		case <-ctx.Done():
 		}
 	}()
-	if (t.udpWorks.Load() || t.hasIdleTCP(to.addr)) && !q.needsStandby(ctx, headStart, 0) {
+	udp := t.udp.Load()
+	if (udp == udpWorks || udp == udpUntried && to.priority == refusal.Early || t.hasIdleTCP(to.addr)) && !q.needsStandby(ctx, headStart, 0) {
 		return standbyResult{}
 	}
 	if c := t.takeIdleTCP(to.addr); c != nil {
@@ -118,7 +128,7 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 		return standbyResult{err: err}
 	}
 	if q.giveUp() {
-		t.udpWorks.Store(false)
+		t.udp.Store(udpFails)
 		r.heartbeat()
 	}
 	return standbyResult{conn: c}

@@ -53,9 +53,8 @@ type Config struct {
 // Making one is cheap: it has no goroutine or socket until it is used.
 type Transport struct {
 	config Config
-	// udpWorks says that the last QUIC handshake on this network succeeded.
-	udpWorks atomic.Bool
-	trips    Trips
+	udp    atomic.Int32 // udpUntried, udpWorks or udpFails
+	trips  Trips
 
 	mu      sync.Mutex
 	conns   []*Conn   // in use, idle or being opened; oldest first

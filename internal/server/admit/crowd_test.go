@@ -165,6 +165,9 @@ func (p *caller) send(s question.Send) {
 		names = s.Avoid[:1]
 	}
 	name := names[p.dice.IntN(len(names))]
+	if s.Priority == refusal.Early {
+		s.Priority, s.ViewPriority = refusal.Unstated, refusal.Unstated // This relay does not know the word.
+	}
 	p.machine.Sent(s.ID, name, false)
 	p.open[s.ID] = true
 	r := p.relays[name]
