@@ -113,8 +113,8 @@ func (x *request) encode() (out lean.Request, err error) {
 		return out, err
 	}
 	out.Fields, out.Body = modeFields[x.Mode], x.outer.key.seal(fleet.inner.Bytes())
-	if x.WithView {
-		out.Fields, out.ForRelay = out.Fields+priority+joint.Field+": "+x.Ask.String()+"\r\n", true
+	if out.Fields += priority; x.WithView {
+		out.Fields, out.ForRelay = out.Fields+joint.Field+": "+x.Ask.String()+"\r\n", true
 	}
 	return out, nil
 }

@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/drill/link"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // These are the shipped transport's figures, and it gives the reasons.
 const (
 	minGrace   = 25 * time.Millisecond
 	lossGraces = 6
-	headStart  = 250 * time.Millisecond
+	firstGrace = 150 * time.Millisecond
+	headStart  = refusal.EarlyFor
 )
 
 var errQUICSilent = errors.New("the server did not answer over QUIC")
@@ -31,7 +33,7 @@ type standby struct {
 func (c *quicConn) startStandby(x *Exchange) {
 	t := c.transport
 	c.standby.timer = t.loop.NewTimer(c.standBy)
-	if t.udpWorks || t.idleTCP(c.addr) != nil {
+	if t.udpWorks || !t.udpFails && x.Priority == refusal.Early || t.idleTCP(c.addr) != nil {
 		c.standby.timer.Reset(headStart)
 	} else {
 		c.dialStandby(x)
@@ -69,7 +71,11 @@ func (c *quicConn) standBy() {
 func (c *quicConn) standbyOpened() {
 	s := &c.standby
 	s.grace = max(c.loop.Now().Sub(s.began)/2, minGrace)
-	s.timer.Reset(s.grace)
+	if t := c.transport; t.udpWorks || t.udpFails || s.err != nil {
+		s.timer.Reset(s.grace)
+	} else {
+		s.timer.Reset(max(s.grace, firstGrace))
+	}
 }
 
 func (c *quicConn) standbyFailed(err error) {

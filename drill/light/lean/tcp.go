@@ -177,7 +177,7 @@ func (c *tcpConn) takeRecord(header, content []byte) error {
 func (c *tcpConn) secure() {
 	c.secured = true
 	if c.rival != nil {
-		c.transport.udpWorks = false
+		c.transport.udpWorks, c.transport.udpFails = false, true
 		c.rival.close(errQUICSilent)
 		if len(c.exchanges) == 0 {
 			c.close(net.ErrClosed)

@@ -30,11 +30,12 @@ type Transport struct {
 	// Trips is for the caller to feed, as the shipped transport's is.
 	Trips transport.Trips
 
-	loop     *link.Loop
-	link     *link.Link
-	conns    []conn // oldest first
-	tickets  []*ticket
-	udpWorks bool
+	loop    *link.Loop
+	link    *link.Link
+	conns   []conn // oldest first
+	tickets []*ticket
+	// udpWorks says that the last QUIC handshake succeeded, and udpFails that one has failed.
+	udpWorks, udpFails bool
 }
 
 // New returns a Transport with no connection or ticket, which needs a link. It, Use and HangUp may be called from any goroutine.
@@ -164,7 +165,7 @@ func (t *Transport) Connected(addr string) bool {
 // PassOn readies the Transport for another phone, and reports whether it has a ticket. It keeps only the newest.
 func (t *Transport) PassOn() (hasTicket bool) {
 	t.tickets = slices.Delete(t.tickets, 0, max(len(t.tickets)-1, 0))
-	t.udpWorks = t.udpWorks && len(t.tickets) > 0
+	t.udpWorks, t.udpFails = t.udpWorks && len(t.tickets) > 0, false
 	return len(t.tickets) > 0
 }
 

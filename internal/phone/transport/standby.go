@@ -14,6 +14,8 @@ import (
 const (
 	// minGrace is the least that QUIC's first reply may lag TCP's, which a kernel sends with no work.
 	minGrace = 25 * time.Millisecond
+	// firstGrace replaces it until UDP has failed on the network. A full relay lags that much, and must not get two handshakes.
+	firstGrace = 150 * time.Millisecond
 	// A handshake that has begun gets lossGraces more, to make up for a lost packet.
 	lossGraces = 6
 	// Where UDP has worked, silence more likely means a busy relay, to which a second connection would only add work.
@@ -109,7 +111,11 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 	began := time.Now()
 	socket, err := t.dialTCP(ctx, to)
 	grace := max(time.Since(began)/2, minGrace)
-	if !q.needsStandby(ctx, grace, lossGraces*grace) || refusalIn(context.Cause(q.life)) != nil {
+	more := lossGraces * grace
+	if udp == udpUntried && err == nil {
+		grace = max(grace, firstGrace)
+	}
+	if !q.needsStandby(ctx, grace, more) || refusalIn(context.Cause(q.life)) != nil {
 		if err == nil {
 			reset(socket)
 		}
