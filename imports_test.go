@@ -45,7 +45,7 @@ var mayLink = map[string]string{
 	"./cmd/blindlot-node": `base/ node node/ verify/nodeid
 		server/datagram server/dial server/economy server/link server/link/sock server/mtls server/pace server/respond
 		wire/bhttp wire/bhttp/framed wire/chat wire/chunk wire/envelope wire/envelope/ wire/launch wire/nodestate
-		wire/outer wire/photo wire/problem wire/problem/outgoing wire/stream wire/timing wire/timing/servertiming wire/varint
+		wire/outer wire/photo wire/phrases wire/problem wire/problem/outgoing wire/stream wire/timing wire/timing/servertiming wire/varint
 		github.com/go-json-experiment/json golang.org/x/crypto golang.org/x/sys`,
 	// The relay links nothing that can open a question or read a token.
 	"./cmd/blindlot-relay": `base/ relay relay/ server/ verify/

@@ -174,6 +174,17 @@ func (a *answer) drawPhase() {
 	a.tickAt = a.node.wheel.Add(a, a.grid, due)
 }
 
+// nextTick is Question.NextTick.
+func (a *answer) nextTick(after time.Time) time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.tickAt.After(after) {
+		return a.tickAt
+	}
+	every := time.Duration(a.node.config.Pace)
+	return a.tickAt.Add((after.Sub(a.tickAt)/every + 1) * every)
+}
+
 func earlier(a, b time.Time) time.Time {
 	if b.Before(a) {
 		return b

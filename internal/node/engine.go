@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"larchmere.example/blindlot/internal/wire/launch"
 )
@@ -47,6 +48,11 @@ type Question struct {
 	Key [8]byte
 	// Chat is the secret of the question's chat, or zero. Only questions with the same one may share a model's cache.
 	Chat [32]byte
+
+	// Phrases says that the phone expands package phrases in a stream of events.
+	Phrases bool
+	// NextTick returns about when the answer first ticks after some time. It is nil outside a node.
+	NextTick func(after time.Time) time.Time
 
 	lease *lease // nil outside a node
 }

@@ -29,7 +29,7 @@ func (e Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) err
 		a.WriteHeader(http.StatusOK, http.Header{"Content-Type": {"text/plain"}})
 		return a.Finish([]byte(digest))
 	case "POST /v1/chat/completions":
-		return e.chat(ctx, q.Body, a)
+		return e.chat(ctx, q, a)
 	case "POST /v1/embeddings":
 		return embed(q.Body, a)
 	case "GET /v1/models":

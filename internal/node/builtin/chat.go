@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/node/events"
 	"larchmere.example/blindlot/internal/node/model/schema"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -30,8 +31,8 @@ var model = object{"id": Model, "object": "model", "created": 0, "owned_by": "bl
 func tokens(size int) int { return (size + tokenSize - 1) / tokenSize }
 
 // chat answers with the digest of the last user message: its text and its photos' URLs, joined.
-func (e Engine) chat(ctx context.Context, body []byte, a node.Answer) error {
-	r, err := chat.Parse(body)
+func (e Engine) chat(ctx context.Context, q *node.Question, a node.Answer) error {
+	r, err := chat.Parse(q.Body)
 	if err == nil {
 		_, err = schema.Check(r) // so that an app's developer meets the refusals of a real model's node
 	}
@@ -60,34 +61,24 @@ func (e Engine) chat(ctx context.Context, body []byte, a node.Answer) error {
 		if !r.StreamOptions.IncludeUsage {
 			usage = nil
 		}
-		return streamChat(a, answer, text, usage)
+		return streamChat(a, events.NewWriter(answer, q.Phrases), text, usage)
 	}
 	answer.Object, answer.Usage = "chat.completion", usage
 	answer.Choices = chat.List[chat.Choice]{{Message: &chat.Output{Role: chat.Assistant, Content: &text}, FinishReason: new("stop")}}
 	return reply(a, answer)
 }
 
-func streamChat(a node.Answer, chunk chat.Completion, text string, usage *chat.Usage) error {
-	chunk.Object = "chat.completion.chunk"
-	event := func(dst []byte, choices ...chat.Choice) []byte {
-		chunk.Choices = choices
-		return chat.AppendEvent(dst, chunk)
-	}
+func streamChat(a node.Answer, w *events.Writer, text string, usage *chat.Usage) error {
 	a.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.StreamType}})
 	role := chat.Assistant
 	return a.Pull(func(dst []byte) ([]byte, bool) {
 		n := min(len(text), tokenSize*tokensPerTick)
-		dst = event(dst, chat.Choice{Delta: &chat.Output{Role: role, Content: new(text[:n])}})
+		dst = w.AppendChoice(dst, chat.Choice{Delta: &chat.Output{Role: role, Content: new(text[:n])}})
 		role, text = "", text[n:]
 		if text != "" {
 			return dst, false
 		}
-		dst = event(dst, chat.Choice{Delta: &chat.Output{}, FinishReason: new("stop")})
-		if usage != nil {
-			chunk.Usage = usage
-			dst = event(dst)
-		}
-		return append(dst, "data: "+chat.Done+"\n\n"...), true
+		return w.AppendEnd(w.AppendChoice(dst, chat.Choice{Delta: &chat.Output{}, FinishReason: new("stop")}), usage), true
 	})
 }
 

@@ -20,11 +20,16 @@ const abandonedFor = 10 * time.Minute
 type serverConn struct {
 	net.Conn
 	heard atomic.Bool
+	// paced is set once the socket has left Conn, which is then closed.
+	paced atomic.Pointer[io.ReadCloser]
 	// lingering counts the connection until it has really closed, if it is set.
 	lingering atomic.Pointer[sync.WaitGroup]
 }
 
 func (c *serverConn) Read(p []byte) (int, error) {
+	if paced := c.paced.Load(); paced != nil {
+		return (*paced).Read(p)
+	}
 	n, err := c.Conn.Read(p)
 	c.heard.Store(true)
 	return n, err
@@ -39,11 +44,11 @@ func (c *serverConn) stopWriting() {
 func (c *serverConn) Close() error {
 	open := c.lingering.Swap(nil)
 	if open == nil {
-		return c.Conn.Close()
+		return c.closeNow()
 	}
 	defer open.Done()
 	if c.heard.Load() { // llama.cpp says nothing before a request has had its turn in the slot
-		return c.Conn.Close()
+		return c.closeNow()
 	}
 	c.stopWriting()
 	open.Go(func() {
@@ -53,6 +58,14 @@ func (c *serverConn) Close() error {
 		}
 	})
 	return nil
+}
+
+func (c *serverConn) closeNow() error {
+	err := c.Conn.Close()
+	if paced := c.paced.Load(); paced != nil {
+		return (*paced).Close()
+	}
+	return err
 }
 
 func onConn(ctx context.Context, got func(*serverConn)) context.Context {

@@ -48,7 +48,7 @@ func (p *progress) note(s *stretch, event *chat.Completion) {
 	if len(event.PromptProgress) > 0 {
 		p.worked.mark()
 	}
-	if !hasTokens(event) {
+	if event.Tokens == 0 {
 		return
 	}
 	now := time.Now()
@@ -56,7 +56,7 @@ func (p *progress) note(s *stretch, event *chat.Completion) {
 		s.began = now
 		return
 	}
-	s.tokens++
+	s.tokens += event.Tokens
 	allowed := time.Duration(s.tokens) * p.tokenTime
 	if allowed < stretchTime {
 		return

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
-	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 // A spareSlot keeps the server's last slot at hand for the node's test. Slow answers may be costly questions on a sound server,
@@ -30,8 +29,8 @@ type spareSlot struct {
 type place struct {
 	granted chan struct{}
 	tenure  tenure
-	// last is when its latest token came, and onTime when one last came within tokenTime of the one before.
-	last, onTime time.Time
+	// last is when its latest tokens came. If they kept the rate, as many again are due by onTimeUntil.
+	last, onTimeUntil time.Time
 }
 
 // A tenure says how a place holds its slot. Only a lent one changes.
@@ -122,13 +121,13 @@ func (s *spareSlot) requeue(p *place) (granted <-chan struct{}) {
 	return p.granted
 }
 
-// noteToken notes that a place's answer has had a token.
-func (s *spareSlot) noteToken(p *place) {
+// noteTokens notes that a place's answer has had n tokens at once.
+func (s *spareSlot) noteTokens(p *place, n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	if now.Sub(p.last) <= s.tokenTime {
-		p.onTime = now
+	if allowed := time.Duration(n) * s.tokenTime; now.Sub(p.last) <= allowed {
+		p.onTimeUntil = now.Add(allowed)
 		s.grant()
 	}
 	p.last = now
@@ -152,7 +151,7 @@ func (s *spareSlot) remove(p *place) {
 }
 
 func (s *spareSlot) grant() {
-	keepsRate := func(p *place) bool { return time.Since(p.onTime) <= s.tokenTime }
+	keepsRate := func(p *place) bool { return !time.Now().After(p.onTimeUntil) }
 	for len(s.waiting) > 0 {
 		next := s.waiting[0]
 		switch free := s.slots - len(s.open); {
@@ -165,29 +164,4 @@ func (s *spareSlot) grant() {
 		close(next.granted)
 		s.open, s.waiting = append(s.open, next), s.waiting[1:]
 	}
-}
-
-// A withheldReply passes nothing on before its answer owns its slot, or is released.
-type withheldReply struct {
-	reply
-	ownsSlot func() bool
-	held     []chat.Choice
-}
-
-func (r *withheldReply) add(choice chat.Choice, e *ending) error {
-	if r.held = append(r.held, choice); !r.ownsSlot() {
-		return nil
-	}
-	return r.release(e)
-}
-
-func (r *withheldReply) release(e *ending) error {
-	held := r.held
-	r.held = nil
-	for _, choice := range held {
-		if err := r.reply.add(choice, e); err != nil {
-			return err
-		}
-	}
-	return nil
 }

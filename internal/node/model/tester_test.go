@@ -307,16 +307,18 @@ func TestAFullServerThatSlowsDownOrHangsLeavesTheDraw(t *testing.T) {
 func TestTheLastSlotIsLentOnlyUntilAnotherAnswerEnds(t *testing.T) {
 	s := spareSlot{slots: 2, tokenTime: time.Hour}
 	first, _ := s.enter(t.Context(), time.Hour, nil)
-	s.noteToken(first)
-	s.noteToken(first)
+	s.noteTokens(first, 1)
+	s.noteTokens(first, 1)
 	second, _ := s.enter(t.Context(), time.Hour, nil)
 	phone := new(recorded)
 	out := withheldReply{reply: &textReply{out: phone}, ownsSlot: func() bool { return s.owns(second) }}
-	if out.add(chat.Choice{Delta: &chat.Output{Content: new("a")}}, nil); phone.Len() > 0 || s.recall(first) {
+	out.add(chat.Choice{Delta: &chat.Output{Content: new("a")}}, nil)
+	if out.offer(nil); phone.Len() > 0 || s.recall(first) {
 		t.Fatalf("the borrower's phone has %q, or the other slot was recalled", phone)
 	}
 	s.leave(first)
-	if out.add(chat.Choice{Delta: &chat.Output{Content: new("b")}}, nil); phone.String() != "ab" || s.recall(second) {
+	out.add(chat.Choice{Delta: &chat.Output{Content: new("b")}}, nil)
+	if out.offer(nil); phone.String() != "ab" || s.recall(second) {
 		t.Errorf("the borrower's phone has %q, or its slot was still recalled", phone)
 	}
 }
@@ -412,8 +414,8 @@ func TestAWithheldAnswerIsNotPassedOnOnceItHasFailed(t *testing.T) {
 		simulate(t, func(t *testing.T, s *standIn) {
 			s.spare.slots, s.spare.tokenTime = 2, time.Hour
 			other, _ := s.spare.enter(t.Context(), time.Hour, nil)
-			s.spare.noteToken(other)
-			s.spare.noteToken(other)
+			s.spare.noteTokens(other, 1)
+			s.spare.noteTokens(other, 1)
 			s.says(word("Take ") + word("two") + ending)
 			fields := `"stream":true`
 			if errors.Is(want, problem.Rejected) {

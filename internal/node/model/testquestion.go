@@ -158,12 +158,12 @@ func (t *tester) complete(ctx context.Context, content *chat.Content, limit, eno
 		}
 		// A quick release's whole test takes less than rateSlack, so it gets only a quarter of that time as slack.
 		each := t.config.TokenTime()
-		if time.Since(first) > time.Duration(tokens)*each+min(rateSlack, testTokens/4*each) {
+		if time.Since(first) > time.Duration(tokens+event.Tokens-1)*each+min(rateSlack, testTokens/4*each) {
 			return faultSlow
 		}
 		out := output(event)
 		text.WriteString(out.Text())
-		if tokens++; tokens >= enough && limit > enough {
+		if tokens += event.Tokens; tokens >= enough && limit > enough {
 			return errEnough
 		}
 		return nil

@@ -29,6 +29,8 @@ type Completion struct {
 	Error   jsontext.Value `json:"error,omitzero"`
 	// PromptProgress is how llama.cpp shows that it is reading a long question.
 	PromptProgress jsontext.Value `json:"prompt_progress,omitzero"`
+	Tokens         int            `json:"-"` // how many a node has found in the event
+	More           bool           `json:"-"` // the node's server has sent a further event already
 }
 
 // Failed reports whether the event says that the answer has failed.

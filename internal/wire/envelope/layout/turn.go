@@ -16,7 +16,8 @@ const (
 	KeepField    = FieldPrefix + "keep"
 	HistoryField = FieldPrefix + "history"
 	PartField    = FieldPrefix + "part"
-	LingerField  = FieldPrefix + "linger" // one byte of seconds
+	LingerField  = FieldPrefix + "linger"  // one byte of seconds
+	PhrasesField = FieldPrefix + "phrases" // the phone expands package phrases
 	// KeptField is in a response. Its value is that of Kept.String.
 	KeptField = FieldPrefix + "kept"
 )
