@@ -53,10 +53,15 @@ func (g *Grammar) Root(piece string) chat.Grammar {
 	for ; len(g.pending) > 0; g.pending = g.pending[1:] {
 		g.pending[0]()
 	}
-	g.steps = 0 // for reading the answer's arguments
-	text := []byte("root ::= " + piece)
+	// The grammar lives as long as its answer, whose arguments it reads, so it lets go of what only writing needs.
+	g.steps, g.pending, g.names = 0, nil, map[string]string{}
+	size := len(piece) + 16
+	for _, rule := range g.rules {
+		size += len(rule) + 16
+	}
+	text := append(append(make([]byte, 0, size), "root ::= "...), piece...)
 	for i, rule := range g.rules {
-		text = fmt.Appendf(text, "\nr%d ::= %s", i, rule)
+		text = append(append(strconv.AppendInt(append(text, "\nr"...), int64(i), 10), " ::= "...), rule...)
 	}
 	return chat.Grammar(text)
 }
@@ -78,10 +83,12 @@ func (g *Grammar) add(rule string) (name string) {
 
 // once returns the piece that write has made for a key.
 func (g *Grammar) once(key string, write func() string) string {
-	if g.names[key] == "" {
-		g.names[key] = write()
+	name := g.names[key]
+	if name == "" {
+		name = write()
+		g.names[key] = name
 	}
-	return g.names[key]
+	return name
 }
 
 // later names a rule that may lead back to itself. It is written by exact, or by wider if that is not nil and exact costs too much.
@@ -144,17 +151,26 @@ func (g *Grammar) tree(rows [][]string) string {
 type groups[T any] struct {
 	keys   []string
 	all    [][]T
-	places map[string]int
+	places map[string]int // nil up to fewKeys
 }
+
+const fewKeys = 6
 
 func (s *groups[T]) add(key string, items ...T) {
 	at, known := s.places[key]
+	if s.places == nil {
+		at = slices.Index(s.keys, key)
+		known = at >= 0
+	}
 	if !known {
-		if s.places == nil {
+		at = len(s.keys)
+		s.keys, s.all = append(slices.Grow(s.keys, max(fewKeys-at, 0)), key), append(slices.Grow(s.all, max(fewKeys-at, 0)), nil)
+		if at == fewKeys {
 			s.places = map[string]int{}
 		}
-		at = len(s.keys)
-		s.places[key], s.keys, s.all = at, append(s.keys, key), append(s.all, nil)
+		for i := len(s.places); s.places != nil && i <= at; i++ {
+			s.places[s.keys[i]] = i
+		}
 	}
 	s.all[at] = append(s.all[at], items...)
 }

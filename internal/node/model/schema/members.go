@@ -101,10 +101,10 @@ func (r *reader) spend(steps int) bool {
 
 // members returns the alternatives for a value that must meet all of some schemas within a root. There are none if no value can.
 func (r *reader) members(root object, schemas ...any) []*member {
-	key := []byte("all")
+	key := append(make([]byte, 0, 64), "all"...)
 	for _, schema := range schemas {
 		if s, _ := schema.(object); len(s) > 0 {
-			key = fmt.Append(key, " ", identity(s))
+			key = strconv.AppendUint(append(key, ' '), uint64(identity(s)), 16)
 		} else if schema == false {
 			return nil
 		}
@@ -135,10 +135,12 @@ func union(lists ...[]*member) []*member {
 func keyOf(members []*member) string {
 	var key []byte
 	for _, m := range members {
-		key = strconv.AppendInt(append(key, ' '), int64(m.id), 10)
+		key = appendNumber(key, m.id)
 	}
 	return string(key)
 }
+
+func appendNumber(key []byte, n int) []byte { return strconv.AppendInt(append(key, ' '), int64(n), 10) }
 
 // choices returns the sets of parts, in the app's order, of which a value must meet all of one.
 // beside is how many sets they will each be joined with.

@@ -1,8 +1,8 @@
 package schema
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -92,10 +92,16 @@ type state struct {
 	early     int
 }
 
-func (s state) key() string {
-	key := fmt.Appendf(nil, "%t %d %q %d", s.begun, s.remembers, s.seen, s.early)
+// key names a kind of rule for the state. A chat with tools makes thousands, so it does without package fmt.
+func (s state) key(kind string, n *notation) string {
+	key := append(append(make([]byte, 0, 128), kind...), n.key...)
+	key = append(appendNumber(strconv.AppendBool(key, s.begun), int(s.remembers)), " ["...)
+	for _, name := range s.seen {
+		key = append(append(appendNumber(key, len(name)), ' '), name...)
+	}
+	key = appendNumber(append(key, ']'), s.early)
 	for _, p := range s.places {
-		key = fmt.Append(key, " ", p.id, p.written)
+		key = appendNumber(appendNumber(key, p.id), p.written)
 	}
 	return string(key)
 }
@@ -109,7 +115,7 @@ func (g *Grammar) properties(n *notation, members []*member) string {
 		s.places = append(s.places, place{member: m})
 		optional, required = max(optional, len(m.names)-len(m.required)), max(required, len(m.required))
 	}
-	return g.once("properties "+n.key+s.key(), func() string {
+	return g.once(s.key("properties ", n), func() string {
 		s.remembers = g.memoryFor(required, optional)
 		return g.rest(n, s)
 	})
@@ -131,11 +137,19 @@ func (g *Grammar) admitOrder(m *member) {
 
 // rest matches the rest of an object, from a state on.
 func (g *Grammar) rest(n *notation, s state) string {
+	key := s.key("object ", n)
+	if name := g.names[key]; name != "" {
+		return name
+	}
+	return g.newRest(key, n, s)
+}
+
+func (g *Grammar) newRest(key string, n *notation, s state) string {
 	wider := func() string { return g.rest(n, state{places: []place{{member: g.anything}}, begun: s.begun}) }
 	if len(s.places) == 1 && s.places[0].member == g.anything {
 		wider = nil
 	}
-	return g.later("object "+n.key+s.key(), func() string {
+	return g.later(key, func() string {
 		var next []string
 		if pairs := g.nextProperty(n, s); len(pairs) > 0 && s.begun {
 			next = append(next, Row(n.comma, n.before, g.Either(pairs...)))
@@ -198,7 +212,7 @@ func (s state) noting(name string, moves []move) state {
 	if !slices.ContainsFunc(moves, func(m move) bool { return m.ahead || m.optional && s.remembers != remembersNone }) {
 		return s
 	}
-	s.seen = slices.Clone(s.seen)
+	s.seen = append(make([]string, 0, len(s.seen)+1), s.seen...)
 	if m := moves[0]; s.remembers == remembersRun && m.optional {
 		isRequired := func(other string) bool {
 			return slices.ContainsFunc(s.places, func(p place) bool { return slices.Contains(p.required, other) })
@@ -208,7 +222,8 @@ func (s state) noting(name string, moves []move) state {
 			s.seen = slices.DeleteFunc(s.seen, func(other string) bool { return !isRequired(other) })
 		}
 	}
-	s.seen = slices.Sorted(slices.Values(append(s.seen, name)))
+	at, _ := slices.BinarySearch(s.seen, name)
+	s.seen = slices.Insert(s.seen, at, name)
 	return s
 }
 
@@ -231,8 +246,10 @@ func (g *Grammar) moves(s state) (named groups[move], further []move) {
 			break
 		}
 		barred := map[string]bool{}
-		for _, name := range slices.Concat(p.required, s.seen) {
-			barred[name] = true
+		for _, names := range [][]string{p.required, s.seen} {
+			for _, name := range names {
+				barred[name] = true
+			}
 		}
 		for _, name := range names {
 			m := move{to: p, optional: !barred[name]}
@@ -265,6 +282,9 @@ func (s state) after(moves []move) state {
 }
 
 func valuesOf(moves []move) []*member {
+	if len(moves) == 1 {
+		return moves[0].values
+	}
 	var lists [][]*member
 	for _, m := range moves {
 		lists = append(lists, m.values)

@@ -19,6 +19,13 @@ func (g *Grammar) Value(s chat.Schema) string { return Row(g.Space(), g.value(g.
 
 // value matches what any of some members allows.
 func (g *Grammar) value(members []*member) string {
+	if name := g.names["value"+keyOf(members)]; name != "" {
+		return name
+	}
+	return g.newValue(members)
+}
+
+func (g *Grammar) newValue(members []*member) string {
 	anything := []*member{g.anything}
 	wider := func() string { return g.value(anything) }
 	if len(members) == 0 || slices.Contains(members, g.anything) {
