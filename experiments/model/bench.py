@@ -5,7 +5,7 @@
 
 It builds the checkout, starts a local fleet whose one node fronts the mock of vLLM, plays phones, and prints its figures last.
 A case is a name from CASES, or NAME:PHONES. It needs Linux, Go and bubblewrap. As root, with nft, it runs in a network namespace of its own
-and also counts bytes on the wire, IP headers included. CPU is each process's own clock, less what the idle fleet takes.
+and also counts bytes on the wire, IP headers included, unless a case installs packages. CPU is each process's own clock, less what the idle fleet takes.
 BIN names servers that are built already, such as an earlier release's, and PHONE the commit whose client the phones use.
 PERF names a folder for profiles, and NODE_CORES and OTHER_CORES where to pin them.
 MOCK, in JSON, sets the fields of a mockvllm.Server, and NODE_CONFIG adds to the node's configuration. It fails if any answer does.
@@ -32,7 +32,10 @@ CASES = {  # phones, the load's flags
     "seat-pause": (2000, "-tokens 1000 -ramp 10s -share 10"),
     "direct": (100, "-tokens 100 -ramp 1s -direct SOCKET"),
 }
-if os.geteuid() == 0 and shutil.which("nft") and "IN_NAMESPACE" not in os.environ:
+# In these each phone is a process of its own, which has bought its tokens before it is timed. Python and npm install OpenAI's SDK.
+APPS = ("go", "proxy", "python", "npm")
+CASES.update({app: (8, "-tokens 800 -settle 15s") for app in APPS})
+if os.geteuid() == 0 and shutil.which("nft") and not {"python", "npm"} & {case.partition(":")[0] for case in sys.argv[1:]} and "IN_NAMESPACE" not in os.environ:
     os.environ["IN_NAMESPACE"] = "1"
     os.execvp("unshare", ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "-", sys.executable] + sys.argv)
 wire = "IN_NAMESPACE" in os.environ
@@ -57,7 +60,7 @@ def pin(pid, cores):
 
 
 work = tempfile.mkdtemp(prefix="model-bench-")
-up = None
+up, started = None, []
 try:
     bin = os.environ.get("BIN") or work + "/bin"
     if "BIN" not in os.environ:
@@ -69,6 +72,16 @@ try:
         tree = work + "/phone"
         sh("sh", "-c", 'mkdir "$1" && git archive "$2" | tar -xC "$1" && cp -r --parents "$3" "$4" "$1"', "-", tree, os.environ["PHONE"], MOCK, PHONES)
     sh("go", "build", "-trimpath", "-buildvcs=false", "-o", work + "/load", ".", cwd=tree + "/" + PHONES)
+    asked = {case.partition(":")[0] for case in sys.argv[1:]}
+    stamp = ["DIST=" + work + "/dist", "VERSION=0.0.0", "COMMIT=bench", "SOURCE_DATE_EPOCH=1800000000"]
+    if "python" in asked:
+        sh("make", "wheel", *stamp, cwd=tree)
+        sh(sys.executable, "-m", "venv", work + "/python")
+        sh(work + "/python/bin/pip", "install", "-q", "openai==3.80.0", *glob.glob(work + "/dist/*.whl"))
+    if "npm" in asked:
+        sh("make", "npm", *stamp, cwd=tree)
+        sh("npm", "install", "--silent", "--prefix", work + "/npm", "openai@7", *glob.glob(work + "/dist/*.tgz"))
+        shutil.copy(PHONES + "/app.mjs", work + "/npm")
     os.mkdir(work + "/model")
     sh(work + "/mock", "model", work + "/model")
     with open(work + "/model/mock.json", "w") as options:
@@ -108,9 +121,9 @@ try:
         sh("nft", "-f", "-", input="table ip bench {\n%s\nchain out { type filter hook output priority 0;\n%s\n}\n}" % (
             "\n".join("counter %s {}" % h for h in hops), "\n".join("%s counter name %s accept" % (rule, h) for h, rule in hops.items())))
 
-    def sample(phone=None):
+    def sample(phone=()):
         now = {role: sum(map(cpu, pids)) for role, pids in roles.items()}
-        now["phone"], now["time"] = cpu(phone) if phone else 0, time.time()
+        now["phone"], now["time"] = sum(map(cpu, phone)), time.time()
         with socket.socket(socket.AF_UNIX) as s:
             s.connect(sock)
             s.sendall(b"GET /counts HTTP/1.0\r\n\r\n")
@@ -121,8 +134,31 @@ try:
                 now[c["counter"]["name"]] = c["counter"]["bytes"]
         return now
 
-    def since(before, phone=None):
+    def since(before, phone=()):
         return {key: value - before[key] for key, value in sample(phone).items()}
+
+    def start(*command, **more):
+        started.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, **more))
+        pin(started[-1].pid, os.environ.get("OTHER_CORES"))
+        return started[-1]
+
+    def start_phones(name, phones, flags):
+        """Returns the processes that ask, and those whose CPU is the phones'."""
+        device, app = work + "/fleet/device.json", "%s/%s" % (work, name)
+        load = [work + "/load", "-config", device] + flags
+        if name not in APPS:
+            askers = [start(*load, "-phones", str(phones))]
+        elif name == "go":
+            askers = [start(*load, "-phones", "1") for _ in range(phones)]
+        elif name == "proxy":
+            sh("go", "build", "-buildvcs=false", "-o", app, "./cmd/blindlot-proxy", cwd=tree)
+            proxies = [start(app, "--config", device, "--state", "%s%d" % (app, i), "--listen", "unix:%s%d.sock" % (app, i)) for i in range(phones)]
+            assert all(p.stdout.readline().startswith("ready") for p in proxies)
+            return [start(*load, "-phones", "1", "-direct", "%s%d.sock" % (app, i)) for i in range(phones)], proxies
+        else:
+            program = [app + "/bin/python", PHONES + "/app.py"] if name == "python" else ["node", "app.mjs"]
+            askers = [start(*program, device, flags[1], cwd=app if name == "npm" else None) for _ in range(phones)]
+        return askers, askers
 
     time.sleep(4)
     before = sample()
@@ -133,23 +169,25 @@ try:
         name, _, phones = case.partition(":")
         phones, flags = int(phones or CASES[name][0]), CASES[name][1].replace("SOCKET", sock).split()
         perf = os.environ.get("PERF")
-        load = subprocess.Popen([work + "/load", "-config", work + "/fleet/device.json", "-phones", str(phones)] + flags + (["-profile", "%s/phone-%s.pprof" % (perf, name)] if perf else []),
-                                stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        pin(load.pid, os.environ.get("OTHER_CORES"))
-        assert load.stdout.readline() == "start\n"
+        askers, timed = start_phones(name, phones, flags + (["-profile", "%s/phone-%s.pprof" % (perf, name)] if perf else []))
+        assert all(p.stdout.readline() == "start\n" for p in askers)
+        timed = [pid for p in timed for pid in [p.pid] + children(p.pid)]
         recorder = perf and subprocess.Popen(["perf", "record", "-q", "-g", "-F", "499", "-e", "cpu-clock", "-p", str(roles["node"][0]), "-o", "%s/node-%s.perf" % (perf, name)])
-        before = sample(load.pid)
-        load.stdin.write("\n")
-        load.stdin.flush()
+        before = sample(timed)
+        for p in askers:
+            print(file=p.stdin, flush=True)
         if name.endswith("pause"):
             time.sleep(15)
-            load.send_signal(signal.SIGSTOP)
+            askers[0].send_signal(signal.SIGSTOP)
             time.sleep(4)
-            load.send_signal(signal.SIGCONT)
-        row = json.loads(load.stdout.readline())
-        took = since(before, load.pid)
-        load.stdin.close()
-        load.wait()
+            askers[0].send_signal(signal.SIGCONT)
+        results = [json.loads(p.stdout.readline()) for p in askers]
+        row = {"first_p50_ms": 0, "first_p99_ms": 0, **results[0], "failures": {k: v for r in results for k, v in r["failures"].items()}}
+        row.update({key: sum(r.get(key, 0) for r in results) for key in ("answers", "app_bytes")})
+        took = since(before, timed)
+        for p in askers:
+            p.stdin.close()
+            p.wait()
         if recorder:
             recorder.send_signal(signal.SIGINT)
             recorder.wait()
@@ -163,9 +201,9 @@ try:
         print(json.dumps({key: round(v, 1) if isinstance(v, float) else v for key, v in row.items()}), flush=True)
         rows.append(row)
 finally:
-    if up:
-        up.terminate()
-        up.wait()
+    for p in started + ([up] if up else []):
+        p.terminate()
+        p.wait()
     shutil.rmtree(work, ignore_errors=True)
 
 print("\nFor one answer. CPU in us: fabric = node + gateway + relay. Bytes on the wire, the app's and the model server's. Waits in ms.")

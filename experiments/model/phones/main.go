@@ -30,10 +30,11 @@ import (
 
 var (
 	config  = flag.String("config", "", "device.json")
-	direct  = flag.String("direct", "", "ask this model server's socket, and no fleet")
+	direct  = flag.String("direct", "", "ask this socket, a model server's or a proxy's")
 	phones  = flag.Int("phones", 100, "phones, each of which asks once")
 	share   = flag.Int("share", 1, "phones that use one client and its connection, which spares the machine")
 	ramp    = flag.Duration("ramp", 4*time.Second, "the time over which they begin")
+	settle  = flag.Duration("settle", 0, "ask once more before the measured turn, and wait so long, so that the client has bought its tokens")
 	tokens  = flag.Int("tokens", 800, "tokens an answer")
 	prompt  = flag.Int("prompt", 1000, "bytes of prompt")
 	later   = flag.Bool("later", false, "the node has seen all but the last 300 bytes")
@@ -100,10 +101,11 @@ type result struct {
 
 // ask reads the stream with no JSON parser, so that the process's CPU is the client library's. An empty want takes any answer.
 func ask(t http.RoundTripper, chat string, body []byte, want string) (r result) {
-	ctx, cancel := context.WithTimeout(blindlot.WithChat(context.Background(), chat), time.Duration(*tokens)*40*time.Millisecond+time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(*tokens)*40*time.Millisecond+time.Minute)
 	defer cancel()
-	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://any.invalid/v1/chat/completions", bytes.NewReader(body))
+	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/v1/chat/completions", bytes.NewReader(body))
 	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Blindlot-Chat", chat)
 	began := time.Now()
 	resp, err := t.RoundTrip(req)
 	if err != nil {
@@ -190,7 +192,12 @@ func main() {
 			fmt.Fprintln(os.Stderr, "before the measured turn:", results[i].err)
 		}
 	})
-	time.Sleep(time.Second)
+	if *settle > 0 {
+		each(0, func(i int) {
+			must(ask(transports[i], "second", body([]message{{"user", mockvllm.Order{Tokens: 2}.String()}}), "").err)
+		})
+	}
+	time.Sleep(time.Second + *settle)
 	input := bufio.NewReader(os.Stdin)
 	fmt.Println("start")
 	_, err := input.ReadString('\n')
