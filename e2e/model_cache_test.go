@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -49,8 +50,12 @@ func llamaModel(t testing.TB, weights, args string) launch.Model {
 
 // startProxy runs "blindlot proxy" until the test ends, and returns its base URL.
 func startProxy(t testing.TB, config string) (base string) {
+	return startProxyOf(t, filepath.Join(bin, "blindlot"), config)
+}
+
+func startProxyOf(t testing.TB, program, config string) (base string) {
 	output := filepath.Join(t.TempDir(), "proxy.txt")
-	spawn(t, command(t.Context(), "proxy", "--config", config, "--state", t.TempDir(), "--listen", "127.0.0.1:0"), output)
+	spawn(t, exec.CommandContext(t.Context(), program, "proxy", "--config", config, "--state", t.TempDir(), "--listen", "127.0.0.1:0"), output)
 	eventually(t, func() error {
 		base = regexp.MustCompile(`http://\S+/v1`).FindString(string(must(os.ReadFile(output))))
 		return unless(base != "", "the proxy is not ready")
