@@ -21,6 +21,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,6 +82,8 @@ type rig struct {
 	recipients []*view.Recipient
 	links      []gatewayLink
 	pids       map[string][]int
+	doubting   atomic.Bool
+	admin      string // the first gateway's
 }
 
 // A gatewayLink is a relay's link, and the name of the program at its other end.
@@ -132,9 +135,17 @@ func (r *rig) startNode(seat uint32) {
 func (r *rig) startGateway(cfg gateway.Config, number int) {
 	name := fmt.Sprint("gateway-", number)
 	cfg.Config = serve.Config{Name: name, Listen: mtlstest.FreeAddr(r.b), DataDir: config.Path(r.b.TempDir()), TLS: r.party.Files(mtls.Gateway, name)}
+	if number == 0 {
+		r.admin = mtlstest.FreeAddr(r.b)
+		cfg.Admin = r.admin
+	}
+	began := time.Now()
 	cmd := exec.Command(inTurn(*blindlot, number), "gateway", "--config", string(r.file(must(json.Marshal(cfg)))))
 	cmd.Stderr = must(os.Create(filepath.Join(os.TempDir(), "pacing-gateway.log")))
 	r.start(cmd)
+	if *ownCPUs != "" {
+		must(0, exec.Command("taskset", "-apc", *ownCPUs, fmt.Sprint(cmd.Process.Pid)).Run())
+	}
 	fit, tls := make(chan struct{}), r.party.Identity(mtls.Relay, "relay").ClientConfig(mtls.Peer{Role: mtls.Gateway})
 	becameFit := sync.OnceFunc(func() { close(fit) })
 	notice := func(_ *link.Batch, p []byte) {
@@ -151,6 +162,7 @@ func (r *rig) startGateway(cfg gateway.Config, number int) {
 		}
 		if linked == *links {
 			<-fit
+			fmt.Printf("%s was fit after %.1f s and %.1f s of CPU\n", name, time.Since(began).Seconds(), usageOf([]int{cmd.Process.Pid}).micros/1e6)
 			return
 		}
 	}
@@ -166,12 +178,23 @@ func newRig(b *testing.B) *rig {
 		m.Token.Epoch, m.Token.Key = 1, r.issuer.Public().Bytes()
 		m.Ledger = []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: 1, Shards: []uint16{0}}}
 	})
-	for seat := range uint32(*nodes) {
-		r.startNode(seat)
+	for seat := 0; seat < *nodes; seat += max(*thin, 1) {
+		if *thin > 0 {
+			r.startThin(seat, min(seat+*thin, *nodes))
+		} else {
+			r.startNode(uint32(seat))
+		}
 	}
 	log, mux := serve.Endpoint{Name: "log", Addr: mtlstest.FreeAddr(b)}, http.NewServeMux()
 	mux.Handle("/log/", r.fleet.Log.Handler(time.Now))
 	mux.HandleFunc(api.Prefix+"directory", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(r.places) })
+	mux.HandleFunc(api.Prefix+"report", func(w http.ResponseWriter, _ *http.Request) {
+		var reply api.Doubts
+		if r.doubting.Load() {
+			reply.Seats = manifest.FirstSeats(*nodes)
+		}
+		json.NewEncoder(w).Encode(reply)
+	})
 	go serve.HTTP(b.Context(), log.Addr, r.party.Identity(mtls.Log, log.Name).ServerConfig(), mux)
 	cfg := gateway.Config{
 		KeySeed: r.file(hex.AppendEncode(nil, seed[:])),
@@ -307,7 +330,9 @@ func (r *rig) play(s *step) {
 	for program, pids := range r.pids {
 		s.used[program] = usageOf(pids)
 	}
+	show := r.meter(fmt.Sprint(s.rate, "-doubts-", r.doubting.Load()), *scored)
 	r.send(s.scored, s.rate)
+	show()
 	for program, pids := range r.pids {
 		all := *gateways
 		if strings.Contains(*nodeFile+",", program+",") {
@@ -320,20 +345,48 @@ func (r *rig) play(s *step) {
 }
 
 func BenchmarkStreams(b *testing.B) {
-	if *blindlot == "" || *nodeFile == "" {
+	if *blindlot == "" || *nodeFile == "" && *thin == 0 {
 		b.Skip("needs -blindlot and -node")
 	}
 	r := newRig(b)
 	var steps []*step
-	for text := range strings.SplitSeq(*rates, ",") {
+	list := strings.Split(*rates, ",")
+	if *doubts {
+		list = append(list, list[len(list)-1])
+	}
+	for _, text := range list {
 		rate := must(strconv.ParseFloat(text, 64))
 		warm, scored := r.prepare(int(rate*warmUp.Seconds())), r.prepare(int(rate*scored.Seconds()))
 		steps = append(steps, &step{rate, warm, scored, map[string]usage{}})
 	}
-	for _, s := range steps {
+	if *idle > 0 {
+		time.Sleep(*idle)
+		show := r.meter("idle", *idle)
+		time.Sleep(*idle)
+		show()
+	}
+	for i, s := range steps {
+		r.doubting.Store(*doubts && i == len(steps)-1)
 		r.play(s)
 	}
+	r.doubting.Store(false)
 	time.Sleep(2 * time.Second)
+	if *cut {
+		time.Sleep(8 * time.Second)
+		must(0, exec.Command("iptables", "-A", "INPUT", "-d", "127.3.0.0/16", "-j", "DROP").Run())
+		r.doubting.Store(true)
+		time.Sleep(time.Second)
+		r.doubting.Store(false)
+		r.fleet.Log.Update(func(m *manifest.Manifest) {
+			for seat := 2; seat < len(m.Seats); seat += 3 {
+				m.Seats[seat] = manifest.SeatEntry{}
+			}
+		})
+		time.Sleep(3 * time.Second)
+		show := r.meter("cut", 8*time.Second)
+		time.Sleep(8 * time.Second)
+		show()
+	}
 	for _, s := range steps {
 		for _, program := range slices.Sorted(maps.Keys(r.pids)) {
 			u := s.used[program]
