@@ -127,7 +127,7 @@ func (h *host) play(ctx context.Context) (err error) {
 		h.plan.Name, h.plan.ScaleName, h.plan.Scale.Nodes, h.plan.Scale.BaseRateRPS, h.layout.shares())
 	opts := rigOptions(h.plan)
 	opts.Dir, opts.Machines, opts.Resume = h.folder, h.self().Machines, h.resume
-	opts.PlatformPerSeat = h.layout.PlatformPerSeat
+	opts.PlatformPerSeat, opts.Thin = h.layout.PlatformPerSeat, h.layout.Thin
 	if h.index == 0 {
 		opts.NodeBinary, opts.NodeConfig = h.binary, h.layout.nodeConfig(h.plan, workload.FirstRelease)
 	}

@@ -42,6 +42,8 @@ type Layout struct {
 	Probes int `json:"probes,omitempty"`
 	// PlatformPerSeat says that every seat has a platform process of its own.
 	PlatformPerSeat bool `json:"platform_per_seat,omitempty"`
+	// Thin says that nodes run inside their platforms' processes.
+	Thin bool `json:"thin,omitempty"`
 }
 
 // A Host is one computer's part in a run.
@@ -84,6 +86,16 @@ func loadLayout(path string) (*Layout, *workload.Plan, error) {
 	}
 	plan, err := l.Workload.At(l.Scale)
 	return l, plan, err
+}
+
+// checkThin refuses thin nodes to a workload that ends or stops one node, which would hit all of its platform's.
+func (l *Layout) checkThin(plan *workload.Plan) error {
+	for _, e := range plan.Events {
+		if l.Thin && (e.IsFault() && faultOf(e).HitsOneNode() || plan.DefectOf(e.Release) != "" || e.Do == workload.UnloggedNodes) {
+			return fmt.Errorf("the event %q needs a process for each node, so the nodes cannot be thin", e)
+		}
+	}
+	return nil
 }
 
 func (l *Layout) shares() (n int) {

@@ -21,18 +21,14 @@ const shareCommand = "drill-share"
 // Main must be called first in main, or in TestMain. A drill starts its own binary as servers,
 // nodes and shares of the load. If this process is one of those, Main plays the part and exits.
 func Main() {
-	rig.Main()
+	rig.Main(newEngine)
 	if len(os.Args) != 2 {
 		return
 	}
 	switch os.Args[1] {
 	case launch.Command:
 		node.Main(func(c node.Config, boot launch.Boot) (node.Engine, error) {
-			var own engine.Config
-			if err := json.Unmarshal(c.Engine, &own); err != nil {
-				return nil, fmt.Errorf(`the configuration's "engine": %w`, err)
-			}
-			e, err := engine.New(own, boot.Seat)
+			e, err := newEngine(c, boot)
 			if err != nil {
 				return nil, err
 			}
@@ -52,4 +48,12 @@ func Main() {
 		}
 		os.Exit(0)
 	}
+}
+
+func newEngine(c node.Config, boot launch.Boot) (node.Engine, error) {
+	var own engine.Config
+	if err := json.Unmarshal(c.Engine, &own); err != nil {
+		return nil, fmt.Errorf(`the configuration's "engine": %w`, err)
+	}
+	return engine.New(own, boot.Seat)
 }

@@ -21,6 +21,8 @@ type Options struct {
 	Probes float64
 	// PlatformPerSeat gives every seat a platform process of its own, as in production.
 	PlatformPerSeat bool
+	// Thin runs the nodes inside their platforms' processes, so that thousands fit.
+	Thin bool
 	// Keep, if set, is a new folder that takes the deployment, its logs and the histories, and is
 	// not removed afterwards.
 	Keep string
@@ -37,7 +39,10 @@ func Isolate(plan *workload.Plan) error { return rig.Isolate(rigOptions(plan)) }
 // Run plays a workload on this machine alone.
 func Run(ctx context.Context, plan *workload.Plan, opts Options) (_ *report.Report, err error) {
 	layout := &Layout{Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Hosts: []Host{{Name: "local", Addr: "127.0.0.1:0"}}}
-	layout.PlatformPerSeat = opts.PlatformPerSeat
+	layout.PlatformPerSeat, layout.Thin = opts.PlatformPerSeat, opts.Thin
+	if err := layout.checkThin(plan); err != nil {
+		return nil, err
+	}
 	split := Split{Real: []Player{{Speed: 1}}, Probes: opts.Probes, Shares: opts.Shares}
 	if opts.Probes < 1 {
 		split.Light = split.Real

@@ -29,6 +29,8 @@ type Spread struct {
 	Split
 	// PlatformPerSeat says that the topology gives every seat a platform of its own, many to a host.
 	PlatformPerSeat bool
+	// Thin runs the nodes inside their platforms' processes.
+	Thin bool
 	// Port is where each host serves facts to the others.
 	Port int
 	// Data and Scratch are folders that every host has. Servers write below the first, unless the
@@ -98,7 +100,10 @@ func Plan(plan *workload.Plan, dir string, s Spread) (*Layout, error) {
 
 	run := "blindlot-drill-" + rand.Text()[:8]
 	l := &Layout{Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Scratch: filepath.Join(s.Scratch, run)}
-	l.PlatformPerSeat = s.PlatformPerSeat
+	l.PlatformPerSeat, l.Thin = s.PlatformPerSeat, s.Thin
+	if err := l.checkThin(plan); err != nil {
+		return nil, err
+	}
 	host := func(name string) *Host {
 		i := slices.IndexFunc(l.Hosts, func(h Host) bool { return h.Name == name })
 		if i < 0 {

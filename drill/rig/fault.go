@@ -53,6 +53,9 @@ func (f Fault) role() mtls.Role {
 	return mtls.Role(f.Duty)
 }
 
+// HitsOneNode reports whether f falls on a node's process, and not on its platform's.
+func (f Fault) HitsOneNode() bool { return f.role() == mtls.Node }
+
 func (f Fault) losesPower() bool { return f.Do == workload.PowerLoss || f.Do == workload.TornRecord }
 
 func (f Fault) sickensDisk() bool { return f.Do == workload.FullDisk || f.Do == workload.HungDisk }

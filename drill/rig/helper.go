@@ -24,12 +24,12 @@ const (
 )
 
 // Main must be called first in main, or in TestMain. If this process was started as one of
-// the rig's own, a server or the delay line, Main plays that part and exits.
-func Main() {
+// the rig's own, a server or the delay line, Main plays that part and exits. thin makes the engines of thin nodes.
+func Main(thin NewEngine) {
 	var err error
 	switch args := os.Args[1:]; {
 	case len(args) == 6 && args[0] == serverCommand:
-		err = runServer(args[1], args[2], args[3], args[5])
+		err = runServer(args[1], args[2], args[3], args[5], thin)
 	case len(args) == 3 && args[0] == delayCommand:
 		err = runDelayLine(args[1], args[2])
 	default:
@@ -43,12 +43,15 @@ func Main() {
 }
 
 // runServer does what "blindlot ROLE --config FILE" does, on a machine that can be tampered with.
-func runServer(tamperFile, clock, name, configFile string) error {
+func runServer(tamperFile, clock, name, configFile string, thin NewEngine) error {
 	role, err := roles.Named(name)
 	if err != nil {
 		return err
 	}
 	t := &tamperer{file: tamperFile, seats: map[attest.Seat]*hostedSeat{}}
+	if os.Getenv(thinVariable) != "" {
+		t.launcher = thinLauncher(thin)
+	}
 	if role.Name == mtls.Platform {
 		role = roles.Define(role.Name, role.Summary, nil, t.runPlatform)
 	}

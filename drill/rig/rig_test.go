@@ -27,7 +27,7 @@ var testOptions = Options{
 func canRun() bool { return runtime.GOOS == "linux" && os.Geteuid() == 0 }
 
 func TestMain(m *testing.M) {
-	Main()
+	Main(nil)
 	if slices.Equal(os.Args[1:], []string{launch.Command}) {
 		node.Main(func(node.Config, launch.Boot) (node.Engine, error) { return builtin.Engine{Rounds: 1}, nil })
 		return

@@ -120,7 +120,8 @@ func (r *Rig) stopNode(f Fault, t target, a *Applied) error {
 
 // A tamperer runs inside a server's process, and follows one machine's file.
 type tamperer struct {
-	file string
+	file     string
+	launcher platform.Launcher // nil unless a platform's nodes are thin
 
 	mu      sync.Mutex
 	read    time.Time
@@ -159,7 +160,7 @@ func (t *tamperer) now() time.Time {
 
 // runPlatform runs a platform whose host may not follow its orders. Its nodes are not confined, since they write the drill's notes.
 func (t *tamperer) runPlatform(ctx context.Context, cfg platform.Config, env serve.Env) error {
-	cfg.Unconfined = true
+	cfg.Unconfined, cfg.Launcher = true, t.launcher
 	p, err := platform.Open(cfg, env)
 	if err != nil {
 		return err

@@ -32,6 +32,9 @@ func (r *Rig) Usage() map[string]Usage {
 	for role, cpu := range r.meter.totals() {
 		usage[string(role)] = Usage{cpu, memory[role]}
 	}
+	if r.opts.Thin { // Nearly all of it is the nodes'.
+		usage[string(mtls.Node)], usage[string(mtls.Platform)] = usage[string(mtls.Platform)], Usage{}
+	}
 	return usage
 }
 

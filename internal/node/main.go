@@ -47,15 +47,20 @@ func run(newEngine func(Config, launch.Boot) (Engine, error)) error {
 	if err != nil {
 		return err
 	}
-	return Run(context.Background(), host, newEngine)
+	return runSeat(context.Background(), host, newEngine, true)
 }
 
-// Run serves the seat, on a simulated machine until ctx ends and otherwise until a signal.
+// Run serves the seat until ctx ends, in a process that the node shares with others, as in a simulation or a drill.
+func Run(ctx context.Context, host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
+	return runSeat(ctx, host, newEngine, false)
+}
+
+// runSeat serves the seat, and until a signal if the node is alone in its process.
 // It returns as soon as the platform has ended, whatever the node is waiting for.
 // The sandbox ends a node with its platform too, but not if that ends while the sandbox is being made.
-func Run(ctx context.Context, host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
+func runSeat(ctx context.Context, host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error), alone bool) error {
 	ended := make(chan error, 1)
-	go func() { ended <- serveSeat(ctx, host, newEngine) }()
+	go func() { ended <- serveSeat(ctx, host, newEngine, alone) }()
 	select {
 	case err := <-ended:
 		return err
@@ -64,7 +69,7 @@ func Run(ctx context.Context, host *launch.Host, newEngine func(Config, launch.B
 	}
 }
 
-func serveSeat(ctx context.Context, host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error)) error {
+func serveSeat(ctx context.Context, host *launch.Host, newEngine func(Config, launch.Boot) (Engine, error), alone bool) error {
 	config, err := ParseConfig(host.Boot.Config)
 	var engine Engine
 	if err == nil {
@@ -81,7 +86,7 @@ func serveSeat(ctx context.Context, host *launch.Host, newEngine func(Config, la
 	n := New(config, nodeid.Seat(host.Boot.Seat), engine)
 	if m := machine.Of(ctx); m != nil {
 		n.wheel.Timer = pace.SimulatedTimer(m)
-	} else { // The node has the process to itself.
+	} else if alone {
 		var stop context.CancelFunc
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGTERM, os.Interrupt)
 		defer stop()

@@ -25,7 +25,7 @@ import (
 )
 
 const usage = `Usage:
-  blindlot-drill run FILE --scale NAME --report OUT.json [--probes SHARE] [--platform-per-seat]
+  blindlot-drill run FILE --scale NAME --report OUT.json [--probes SHARE] [--platform-per-seat] [--thin]
         Play a workload on this machine. Exits 0 only if every promise and pass row holds.
 
 On several machines:
@@ -153,8 +153,9 @@ func (f *flags) probes() (shareOf func(*workload.Plan) float64) {
 	}
 }
 
-func (f *flags) platformPerSeat(set *bool) {
-	f.BoolVar(set, "platform-per-seat", false, "give every seat a platform process of its own, as in production")
+func (f *flags) processes(platformPerSeat, thin *bool) {
+	f.BoolVar(thin, "thin", false, "run the nodes inside their platforms' processes, so that thousands fit")
+	f.BoolVar(platformPerSeat, "platform-per-seat", false, "give every seat a platform process of its own, as in production")
 }
 
 func (f *flags) options() *drill.Options {
@@ -168,7 +169,7 @@ func run(ctx context.Context, f *flags) error {
 	f.IntVar(&opts.Shares, "shares", 0, "the `number` of processes that play phones (default: as many as the load needs)")
 	f.StringVar(&opts.Keep, "keep", "", "a new `folder` in which to keep the deployment, its logs and the histories")
 	probes := f.probes()
-	f.platformPerSeat(&opts.PlatformPerSeat)
+	f.processes(&opts.PlatformPerSeat, &opts.Thin)
 	p, err := f.parseWorkload("report")
 	if err != nil {
 		return err
@@ -207,7 +208,7 @@ func plan(_ context.Context, f *flags) error {
 	load := f.String("load", "", "the `hosts` that run the real client, separated by commas or spaces; as HOST=SPEED, each gets load in proportion")
 	light := f.String("light", "", "the `hosts` of light phones, in the same form; needs --probes")
 	probes := f.probes()
-	f.platformPerSeat(&s.PlatformPerSeat)
+	f.processes(&s.PlatformPerSeat, &s.Thin)
 	lists := map[mtls.Role]*string{}
 	for _, role := range topology.Roles {
 		lists[role] = f.String(string(role), "", "the `hosts` of the "+string(role)+" machines; list one twice to give it two")

@@ -23,6 +23,8 @@ type Config struct {
 	// Unconfined runs nodes and model servers with no sandbox, so that a test's node can write notes or a profile.
 	// It is off because such a node could keep questions, and it is quoted only in a development fleet (journal/confinement.md).
 	Unconfined bool `json:"unconfined,omitempty"`
+	// Launcher is set by a drill that runs thin nodes. No file can set it.
+	Launcher Launcher `json:"-"`
 }
 
 // A SeatConfig is what the hardware authority and the operator gave one seat.

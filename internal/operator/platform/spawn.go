@@ -19,16 +19,18 @@ type Process interface {
 	Wait() sandbox.Exit
 }
 
-// A Launcher is a simulated machine. It runs a platform's nodes inside the test's process, and needs no sandbox.
+// A Launcher runs a platform's nodes inside the platform's own process, with no sandbox. Only simulated machines and drills have one.
 type Launcher interface {
 	// Launch starts a node, and returns the platform's end of the pipe between them.
 	Launch() (Process, io.ReadWriteCloser)
 }
 
-// launcher returns nil on a real machine.
+// launcher returns nil in a real deployment.
 func (p *Platform) launcher() Launcher {
-	l, _ := p.env.Machine.(Launcher)
-	return l
+	if l, simulated := p.env.Machine.(Launcher); simulated {
+		return l
+	}
+	return p.cfg.Launcher
 }
 
 // spawn starts the node's program, and returns the platform's ends of its pipes.
