@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -21,16 +22,32 @@ const (
 	// The kernel repeats a lost SYN only after a second. While a lost node may still keep its open answers,
 	// which is for hurryFor, a dial that hangs has another beside it each hurryEvery.
 	hurryEvery, hurryFor = 250 * time.Millisecond, 2 * timing.ReaderWait
+	// maxDials keeps the handshakes of a starting gateway, or of a fleet that returns, from crowding out requests.
+	// A dial stops counting after turnTime.
+	maxDials, turnTime = 8, 10 * time.Millisecond
+	// Seats whose last dial hung have a queue of their own, so that a lost zone delays no other seat's dial, and costs at most
+	// 400 dials and 256 hurried ones a second. Once the zone is back each dial ends at once, and both queues empty.
+	maxHungDials, maxHurried = 4, 64
 )
+
+// dialQueues hold a token for each dial under way.
+type dialQueues struct{ sound, hung, hurried chan struct{} }
+
+func newDialQueues() dialQueues {
+	return dialQueues{make(chan struct{}, maxDials), make(chan struct{}, maxHungDials), make(chan struct{}, maxHurried)}
+}
 
 func (s *seats) dialLimit() time.Duration { return dialTime + dialTrips*s.lag() }
 
-// turnToDial waits for room among the dials under way. One that hangs, as dials
-// into a lost zone do, soon stops counting.
-func (s *seats) turnToDial() (done func()) {
-	s.dials <- struct{}{}
-	leave := sync.OnceFunc(func() { <-s.dials })
-	timer := time.AfterFunc(10*time.Millisecond, leave)
+// turnToDial waits for room among the dials under way.
+func (s *seats) turnToDial(to *seat) (done func()) {
+	queue := s.dials.sound
+	if to.hung.Load() {
+		queue = s.dials.hung
+	}
+	queue <- struct{}{}
+	leave := sync.OnceFunc(func() { <-queue })
+	timer := time.AfterFunc(turnTime, leave)
 	return func() {
 		timer.Stop()
 		leave()
@@ -38,12 +55,12 @@ func (s *seats) turnToDial() (done func()) {
 }
 
 // dial makes a link to the node at the seat's address, or through that to a former node if a port is given.
-func (s *seat) dial(ctx context.Context, id *mtls.Identity, former nodestate.Port, options link.Options) (*link.Link, error) {
-	conn, err := s.openConn(ctx)
-	if err != nil {
+func (s *seat) dial(ctx context.Context, all *seats, former nodestate.Port, options link.Options) (*link.Link, error) {
+	conn, err := s.openConn(ctx, all.dials.hurried)
+	if s.hung.Store(os.IsTimeout(err)); err != nil {
 		return nil, err
 	}
-	config := id.ClientConfig(mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))})
+	config := all.id.ClientConfig(mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))})
 	if former != 0 {
 		if err := tunnel(ctx, conn, config.Clone(), former); err != nil {
 			conn.Abort()
@@ -70,7 +87,7 @@ func tunnel(ctx context.Context, conn *sock.Conn, config *tls.Config, former nod
 }
 
 // openConn connects to the seat's address. The first try goes on beside the hurried ones, since the way may only be slow.
-func (s *seat) openConn(ctx context.Context) (*sock.Conn, error) {
+func (s *seat) openConn(ctx context.Context, hurried chan struct{}) (*sock.Conn, error) {
 	if lost := s.lost.Load(); lost == nil || time.Since(*lost) > hurryFor {
 		return sock.Connect(ctx, s.addr)
 	}
@@ -93,15 +110,21 @@ func (s *seat) openConn(ctx context.Context) (*sock.Conn, error) {
 		}
 	}
 	go func() { report(sock.Connect(wanted, s.addr)) }()
+	var turn chan<- struct{} // nil until another try is due
+	due := time.After(hurryEvery)
 	for {
 		select {
 		case r := <-results:
 			return r.conn, r.err
-		case <-time.After(hurryEvery):
+		case <-due:
+			turn = hurried
+		case turn <- struct{}{}:
+			turn, due = nil, time.After(hurryEvery)
 			go func() {
 				brief, cancel := context.WithTimeout(wanted, hurryEvery)
 				defer cancel()
-				if conn, err := sock.Connect(brief, s.addr); err == nil {
+				conn, err := sock.Connect(brief, s.addr)
+				if <-hurried; err == nil {
 					report(conn, nil)
 				}
 			}()

@@ -29,6 +29,7 @@ type directory struct {
 	peers   *peerDirectories
 	log     *slog.Logger
 	stored  storedDirectory
+	changed bool        // since the table of seats last took the addresses
 	unsaved chan []byte // the newest content for the file, which waits for keepSaved
 }
 
@@ -38,7 +39,7 @@ type storedDirectory struct {
 }
 
 func newDirectory(dir config.Path, control *api.Client, log *slog.Logger) *directory {
-	d := &directory{path: filepath.Join(string(dir), "directory.json"), control: control, log: log, unsaved: make(chan []byte, 1)}
+	d := &directory{path: filepath.Join(string(dir), "directory.json"), control: control, log: log, changed: true, unsaved: make(chan []byte, 1)}
 	data, err := os.ReadFile(d.path)
 	if err == nil {
 		err = json.Unmarshal(data, &d.stored)
@@ -79,6 +80,7 @@ func (d *directory) learn(places []api.Place) {
 	if !changed {
 		return
 	}
+	d.changed = true
 	data, _ := json.Marshal(d.stored) // Numbers and strings always encode.
 	select {
 	case <-d.unsaved:

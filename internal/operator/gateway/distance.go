@@ -19,70 +19,121 @@ import (
 const (
 	// A round trip is the shortest of the last tripSamples pings, and counts towards the fleet's once there are minSamples.
 	tripSamples, minSamples = 8, 4
-	// A link is pinged every surveyEvery until then, and afterwards if its last sample is as old as sampleLife.
+	// A link is pinged every surveyEvery until then, and afterwards if its last sample is as old as sampleLife,
+	// which grows with the number of links as their idle probes do.
 	surveyEvery = time.Second
 	sampleLife  = 15 * time.Second
 	// One seat in outlierShare may be too far to wait for, and so is any beyond maxTrip, which is in another region.
 	// The paced chunks of all nearer seats come in time for the same step.
 	outlierShare = 20
 	maxTrip      = 2 * pace.GatewayLag
+	// The far seats' round trip is known to within tripStep.
+	tripStep = 10 * time.Microsecond
 )
+
+// distances is what is known of the ways to all nodes.
+type distances struct {
+	far   atomic.Int64                       // the longest round trip that is no outlier
+	trips [maxTrip/tripStep + 1]atomic.Int32 // how many links have each
+
+	mu    sync.Mutex
+	round int
+	due   map[int][]*nodeLink // by the round in which they may need another sample
+}
 
 // A distance is what is known of the way to one node.
 type distance struct {
-	ahead atomic.Int64 // by how much its round trip is shorter than the far seats'
+	fleet *distances
+	trip  atomic.Int64 // 0 before the first sample
 
 	mu       sync.Mutex
 	samples  [tripSamples]time.Duration
 	taken    int
 	newestAt time.Time
+	counted  *atomic.Int32 // the fleet's count that has this link, or nil
+	vacated  bool          // the node is no longer its seat's, or the link has ended
 }
 
-func (d *distance) lead() time.Duration { return time.Duration(d.ahead.Load()) }
+// lead returns by how much the node's round trip is shorter than the far seats'.
+func (d *distance) lead() time.Duration {
+	return time.Duration(max(d.fleet.far.Load()-d.trip.Load(), 0))
+}
 
 // add is the link's Options.Echo.
-func (d *distance) add(trip time.Duration) {
+func (d *distance) add(sample time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.samples[d.taken%tripSamples], d.newestAt = trip, time.Now()
+	d.samples[d.taken%tripSamples], d.newestAt = sample, time.Now()
 	d.taken++
+	trip := slices.Min(d.samples[:min(d.taken, tripSamples)])
+	d.trip.Store(int64(trip))
+	if d.uncount(); d.taken >= minSamples && trip <= maxTrip && !d.vacated {
+		d.counted = &d.fleet.trips[trip/tripStep]
+		d.counted.Add(1)
+	}
 }
 
-// trip returns the round trip, whether it can be trusted, and whether it needs another sample.
-func (d *distance) trip(now time.Time) (trip time.Duration, sure, stale bool) {
+// end takes the link out of the fleet's counts and surveys.
+func (d *distance) end() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.taken > 0 {
-		trip = slices.Min(d.samples[:min(d.taken, tripSamples)])
-	}
-	sure = d.taken >= minSamples
-	return trip, sure, !sure || now.Sub(d.newestAt) >= sampleLife
+	d.vacated = true
+	d.uncount()
 }
 
-// evenDistances keeps each link's lead up to date until ctx ends.
+func (d *distance) uncount() {
+	if d.counted != nil {
+		d.counted.Add(-1)
+		d.counted = nil
+	}
+}
+
+// lifeLeft returns how long the link needs no other sample, and whether it ever will.
+func (d *distance) lifeLeft(life time.Duration) (left time.Duration, wanted bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.taken >= minSamples {
+		left = life - time.Since(d.newestAt)
+	}
+	return left, !d.vacated
+}
+
+// follow has a link surveyed in the next round.
+func (f *distances) follow(l *nodeLink) { f.surveyIn(l, 0) }
+
+func (f *distances) surveyIn(l *nodeLink, d time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.due == nil {
+		f.due = map[int][]*nodeLink{}
+	}
+	at := f.round + 1 + int(max(d, 0)/surveyEvery)
+	f.due[at] = append(f.due[at], l)
+}
+
+func (f *distances) nextRound() []*nodeLink {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.round++
+	defer delete(f.due, f.round)
+	return f.due[f.round]
+}
+
+// evenDistances keeps the links' samples and the far seats' round trip up to date until ctx ends.
 func (s *seats) evenDistances(ctx context.Context) {
-	var links []*nodeLink
-	var trips, counted []time.Duration
+	f := &s.distances
 	for sleep.For(ctx, surveyEvery) == nil {
-		now := time.Now()
-		links, trips, counted = links[:0], trips[:0], counted[:0]
-		for _, seat := range *s.table.Load() {
-			if n := seat.connected(); n != nil {
-				trip, sure, stale := n.link.distance.trip(now)
-				links, trips = append(links, n.link), append(trips, trip)
-				if sure && trip <= maxTrip {
-					counted = append(counted, trip)
-				}
-				if stale { // Pongs that came together would wait for each other.
-					periodic.AfterFunc(ctx, rand.N(surveyEvery), func() { n.link.Ping(nil) })
-				}
+		for _, l := range f.nextRound() {
+			left, wanted := l.distance.lifeLeft(time.Duration(s.watcher.Load().Crowding() * float64(sampleLife)))
+			if !wanted {
+				continue
 			}
+			if left <= 0 && !l.Silent() { // Pongs that came together would wait for each other.
+				periodic.AfterFunc(ctx, rand.N(surveyEvery), func() { l.Ping(nil) })
+			}
+			f.surveyIn(l, left)
 		}
-		far := farTrip(counted)
-		for i, l := range links {
-			l.distance.ahead.Store(int64(max(far-trips[i], 0)))
-		}
-		clear(links)
+		f.far.Store(int64(f.farTrip()))
 	}
 }
 
@@ -98,10 +149,16 @@ func (s *seats) meanLead() float64 {
 }
 
 // farTrip returns the longest round trip that is no outlier.
-func farTrip(trips []time.Duration) time.Duration {
-	if len(trips) == 0 {
-		return 0
+func (f *distances) farTrip() time.Duration {
+	var links int32
+	for i := range f.trips {
+		links += f.trips[i].Load()
 	}
-	slices.Sort(trips)
-	return trips[len(trips)-1-len(trips)/outlierShare]
+	outliers := links / outlierShare
+	for i := len(f.trips) - 1; i > 0; i-- {
+		if outliers -= f.trips[i].Load(); outliers < 0 {
+			return time.Duration(i) * tripStep
+		}
+	}
+	return 0
 }

@@ -6,7 +6,6 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
-	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
@@ -53,17 +52,6 @@ func (g *gateway) ledgerReport() api.Report {
 	report := api.Report{NoLedger: !g.ledger.Reachable()}
 	report.VotingShards, report.StoppedShards = g.ledger.Shards()
 	return report
-}
-
-func (s *seats) reached() manifest.Roster {
-	table := *s.table.Load()
-	reached := make([]attest.Seat, 0, len(table))
-	for number, seat := range table {
-		if seat.serving() != nil {
-			reached = append(reached, number)
-		}
-	}
-	return manifest.NewRoster(reached...)
 }
 
 // doubt probes the seat's link, or dials if there is none.

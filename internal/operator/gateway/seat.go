@@ -37,6 +37,7 @@ type seat struct {
 	formers formers
 	seeking atomic.Bool               // a goroutine is dialling a former node
 	lost    atomic.Pointer[time.Time] // when a link last ended
+	hung    atomic.Bool               // the last dial got no answer at all
 	listed  atomic.Bool
 	tried   atomic.Bool
 	refused atomic.Bool   // the gateway has logged why it refuses the present node
@@ -45,6 +46,7 @@ type seat struct {
 	dormant atomic.Bool
 
 	unanswered unanswered
+	counted    standing
 
 	mu      sync.Mutex
 	dialled time.Time // when the present attempt to connect began, if there is one
@@ -66,7 +68,7 @@ type node struct {
 // relay's watch on its gateways.
 var nodePatience = link.Patience{
 	Tick:  50 * time.Millisecond,
-	Asked: 150 * time.Millisecond, Open: 350 * time.Millisecond, Idle: 10 * time.Second,
+	Asked: 150 * time.Millisecond, Open: 350 * time.Millisecond, Idle: 10 * time.Second, Crowd: 4000,
 	Suspect: 200 * time.Millisecond, Abandon: 200 * time.Millisecond, Unanswered: 200 * time.Millisecond, Dead: 2 * time.Second,
 	Stretch: 8, PeerStretch: 2, RollCall: time.Second,
 }
@@ -85,12 +87,6 @@ func (s *seat) serving() *node {
 		return n
 	}
 	return nil
-}
-
-func (s *seat) setListed(listed bool) {
-	if was := s.listed.Swap(listed); listed && !was {
-		s.hasten()
-	}
 }
 
 // dialAfresh gives up a dial that began while the machine was away, which would hang until its next SYN.
@@ -126,8 +122,8 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 			s.connect(ctx, all)
 		}
 		s.node.Store(nil)
-		all.counted.outdated.Store(true)
 		s.attempted()
+		all.recount(s)
 		time.Sleep(redialWanted)
 		wait := redialOut
 		if s.listed.Load() || len(s.formers.all()) > 0 {
@@ -143,10 +139,10 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 
 // connect follows the node at the seat's address until the connection ends, or the node vacates the seat.
 func (s *seat) connect(ctx context.Context, all *seats) {
-	done := all.turnToDial()
+	done := all.turnToDial(s)
 	if m := machine.Of(ctx); m != nil && m.Dormant(s.addr) {
 		s.dormant.Store(true)
-		all.counted.outdated.Store(true)
+		all.recount(s)
 	}
 	dialing, cancel := context.WithTimeout(ctx, all.dialLimit())
 	s.mu.Lock()
@@ -165,7 +161,7 @@ func (s *seat) seekFormers(ctx context.Context, all *seats) {
 		return
 	}
 	all.running.Go(func() {
-		done := all.turnToDial()
+		done := all.turnToDial(s)
 		dialing, cancel := context.WithTimeout(ctx, all.dialLimit())
 		defer cancel()
 		l, greeted := s.follow(ctx, dialing, all, missing[rand.N(len(missing))])
@@ -186,7 +182,7 @@ func (s *seat) follow(ctx, dialing context.Context, all *seats, former nodestate
 	l, greeted, vacated := new(nodeLink), false, false
 	vacant = make(chan struct{})
 	notice := func(b *link.Batch, p []byte) {
-		defer all.counted.outdated.Store(true)
+		defer all.recount(s)
 		defer s.seekFormers(ctx, all)
 		state, err := nodestate.Parse(p)
 		if err == nil && !greeted && state.Datagrams {
@@ -201,6 +197,7 @@ func (s *seat) follow(ctx, dialing context.Context, all *seats, former nodestate
 			l.Close()
 		case vacated || state.Vacated || former != 0:
 			l.Discount()
+			l.distance.end()
 			s.formers.put(&node{State: nodestate.State{Vacated: true, Awaited: state.Awaited}, link: l})
 			if !vacated {
 				vacated = true
@@ -224,16 +221,21 @@ func (s *seat) follow(ctx, dialing context.Context, all *seats, former nodestate
 	}
 	l.formers.Store(new(nodestate.Formers))
 	var err error
-	l.Link, err = s.dial(dialing, all.id, former, link.Options{Notice: notice, Frame: frame, Echo: l.distance.add, Watcher: all.watcher.Load()})
+	l.distance.fleet = &all.distances
+	l.Link, err = s.dial(dialing, all, former, link.Options{
+		Notice: notice, Frame: frame, Echo: l.distance.add, Silence: func() { all.recount(s) }, Watcher: all.watcher.Load(),
+	})
 	if err != nil {
 		close(vacant)
 		return nil, vacant
 	}
 	all.running.Go(func() {
 		defer context.AfterFunc(ctx, l.Close)()
-		defer all.counted.outdated.Store(true)
+		defer all.recount(s)
 		began := time.Now()
+		all.distances.follow(l)
 		_ = l.Run() // The node is dialled again, whatever ended it.
+		l.distance.end()
 		all.datagrams.forget(l)
 		s.lost.Store(new(time.Now()))
 		if vacated {

@@ -25,9 +25,6 @@ const (
 	fetchUnreachable = 3 * time.Second
 	fetchRoutine     = 30 * time.Second
 
-	// maxDials keeps the handshakes of a starting gateway, or of a fleet that
-	// returns, from crowding out requests.
-	maxDials = 8
 	// settleTime is the longest that a starting gateway waits to have tried every seat.
 	settleTime = 10 * time.Second
 )
@@ -40,11 +37,13 @@ type seats struct {
 	datagrams *datagrams
 	table     atomic.Pointer[map[attest.Seat]*seat] // replaced, never changed
 	watcher   atomic.Pointer[link.Watcher]          // nil until follow has begun
-	dials     chan struct{}
+	troubled  func() bool                           // is the watcher's Patience.Troubled
+	dials     dialQueues
 	moved     chan struct{} // the controller's directory has changed
 	settled   atomic.Bool   // each seat that was live at the start has been tried
 	running   sync.WaitGroup
-	counted   censusCache
+	counted   tally
+	distances distances
 	pools     pools
 	cutOffAt  atomic.Pointer[time.Time] // when most nodes were last overdue together, or nil
 	// absent is when the gateway was last found to be starting, or out of reach of the nodes.
@@ -54,20 +53,16 @@ type seats struct {
 	region   region
 	noted    *manifest.Manifest
 	expected map[attest.Seat]time.Time
+	// surveyed is the manifest that the table was last brought up to, and lacking says that the table lacks a seat that it lists.
+	surveyed        *manifest.Manifest
+	lacking, noLive bool
 }
 
 func newSeats(id *mtls.Identity, log *mirror.Mirror, datagrams *datagrams, env serve.Env) *seats {
-	s := &seats{id: id, datagrams: datagrams, expected: map[attest.Seat]time.Time{}, log: log, logger: env.Log, dials: make(chan struct{}, maxDials), moved: make(chan struct{}, 1)}
+	s := &seats{id: id, datagrams: datagrams, expected: map[attest.Seat]time.Time{}, log: log, logger: env.Log, dials: newDialQueues(), moved: make(chan struct{}, 1)}
 	s.table.Store(&map[attest.Seat]*seat{})
 	s.absent.Store(new(time.Now()))
-	env.Gauge("blindlot_gateway_seats_connected", "Seats whose node this gateway can reach.", func() (n float64) {
-		for _, seat := range *s.table.Load() {
-			if seat.serving() != nil {
-				n++
-			}
-		}
-		return n
-	})
+	env.Gauge("blindlot_gateway_seats_connected", "Seats whose node this gateway can reach.", func() float64 { return float64(s.reached().Len()) })
 	env.Gauge("blindlot_gateway_lead_seconds", "Mean time for which a first output is held, to hide the distance to its seat.", s.meanLead)
 	env.Gauge("blindlot_gateway_lag_seconds", "Round trip that most links to nodes have in common, if it is 50 ms or more.", func() float64 { return s.lag().Seconds() })
 	return s
@@ -79,19 +74,21 @@ func (s *seats) get(number attest.Seat) *seat { return (*s.table.Load())[number]
 // follow keeps the table up with the directory and the manifest until ctx ends.
 func (s *seats) follow(ctx context.Context, dir *directory) {
 	defer s.running.Wait()
-	s.watcher.Store(link.Watch(ctx, nodePatience))
+	patience := nodePatience
+	patience.Troubled = s.troubled
+	s.watcher.Store(link.Watch(ctx, patience))
 	started := time.Now()
 	var fetched time.Time
 	var rest time.Duration // spares a controller that has many seats to list
 	for ctx.Err() == nil {
 		changed := s.log.Changed()
 		m, expected := s.arrivals()
-		s.place(ctx, dir.stored.Addrs)
-		pace, untried := fetchMissing, true
-		if m != nil {
-			pace, untried = s.survey(m)
+		if dir.changed || m != s.surveyed {
+			dir.changed = false
+			s.place(ctx, dir.stored.Addrs)
+			s.survey(m)
 		}
-		s.counted.outdated.Store(true)
+		pace, untried := s.needs()
 		if len(expected) > 0 {
 			pace = fetchMissing // it may have moved
 		}
@@ -130,6 +127,7 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 		}
 		if was != nil {
 			was.stop()
+			s.counted.drop(was)
 		}
 		if table == nil {
 			table = maps.Clone(old)
@@ -140,6 +138,7 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 		seatCtx, stop := context.WithCancel(ctx)
 		seat := &seat{number: number, addr: addr, stop: stop, wanted: make(chan struct{}, 1)}
 		table[number] = seat
+		s.recount(seat)
 		s.running.Go(func() { seat.keepConnected(seatCtx, s) })
 	}
 	if table != nil {
@@ -147,26 +146,39 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 	}
 }
 
-// survey tells each seat whether phones may use it. It returns the pace at which
-// to fetch the directory, and whether a live seat has not been tried yet.
-func (s *seats) survey(m *manifest.Manifest) (pace time.Duration, untried bool) {
-	pace = fetchRoutine
-	if seatcount.In(m, manifest.Live) == 0 {
-		pace = fetchMissing // the fleet is starting
+// survey tells each seat whether phones may use it. m may be nil.
+func (s *seats) survey(m *manifest.Manifest) {
+	repooled := s.surveyed == nil || m == nil || !m.Approval.Equal(s.surveyed.Approval)
+	if s.surveyed, s.lacking = m, false; m == nil {
+		return
 	}
+	s.noLive = seatcount.In(m, manifest.Live) == 0
 	for number, entry := range m.Seats {
 		listed := entry.State != manifest.Out
 		seat := s.get(attest.Seat(number))
-		if seat != nil {
-			seat.setListed(listed)
+		if seat == nil {
+			s.lacking = s.lacking || listed
+			continue
 		}
-		switch {
-		case seat == nil && listed:
-			pace, untried = fetchMissing, true
-		case seat == nil:
-		case listed && seat.serving() == nil:
-			pace, untried = min(pace, fetchUnreachable), untried || !seat.tried.Load()
+		changed := seat.listed.Swap(listed) != listed
+		if changed && listed {
+			seat.hasten()
+		}
+		if changed || repooled {
+			s.recount(seat)
 		}
 	}
-	return pace, untried
+}
+
+// needs returns the pace at which to fetch the directory, and whether a live seat has not been tried yet.
+func (s *seats) needs() (pace time.Duration, untried bool) {
+	switch c := s.total(); {
+	case s.surveyed == nil || s.lacking:
+		return fetchMissing, true
+	case s.noLive: // The fleet is starting.
+		return fetchMissing, c.untried > 0
+	case c.serving < c.listed || c.untried > 0:
+		return fetchUnreachable, c.untried > 0
+	}
+	return fetchRoutine, false
 }

@@ -134,6 +134,9 @@ func (r *remote) watch(ctx context.Context, l *link.Link) error {
 		if probe {
 			l.Notify(nil, core.AppendSpends(nil, r.shard, nil))
 		}
+		if w.silent == stuckTicks {
+			go l.CloseIfOvertaken(ctx, nil)
+		}
 		r.late.Store(w.late > 0)
 		if w.overdue() && !needed || w.hopeless() {
 			return errNoAnswer

@@ -1,12 +1,18 @@
 package ledger
 
-import "time"
+import (
+	"time"
+
+	"larchmere.example/blindlot/internal/server/link/sock"
+)
 
 const (
 	// idleTicks is how long a voting replica that owes nothing may be quiet before it is probed.
 	// While spends flow, their ballots show that it lives.
 	idleTicks     = 5
 	patienceTicks = int(voteTimeout / watchInterval)
+	// stuckTicks is how long a replica owes an answer in silence before its link is checked for a dead connection.
+	stuckTicks = int(sock.StuckAfter / watchInterval)
 	// slowTicks is how long an overdue replica keeps its link while a spend hangs on its vote. It may
 	// have stored that spend, so giving up on a disk that is only slow would lose the token.
 	slowTicks = 6 * patienceTicks

@@ -20,6 +20,7 @@ func (l *Link) Ping(b *Batch) {
 func (l *Link) putPing() {
 	e := &l.echo
 	e.pings++
+	l.wake()
 	if l.opts.Echo != nil && e.timed <= e.pongs {
 		e.timed, e.sent = e.pings, time.Now()
 	}

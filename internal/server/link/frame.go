@@ -47,6 +47,9 @@ func (l *Link) receive(b *Batch) error {
 		if n == 0 && err != nil {
 			return err
 		}
+		if w := l.opts.Watcher; w != nil {
+			l.heardAt.Store(w.ticks.Load())
+		}
 		l.reads.Add(1)
 		if l.suspect.Load() {
 			l.suspect.Store(false)
@@ -144,6 +147,7 @@ func (l *Link) accept(id uint32) error {
 	defer l.mu.Unlock()
 	if !s.ended {
 		l.streams[id] = s
+		l.wake()
 	}
 	return nil
 }

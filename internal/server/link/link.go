@@ -54,6 +54,8 @@ type Options struct {
 	Watcher *Watcher
 	// Echo, if set, takes the round trips of pings, the Watcher's included.
 	Echo func(time.Duration)
+	// Silence, if set, is called by the Watcher once it has found the link silent, and once it has heard the peer again.
+	Silence func()
 }
 
 // A Link is one connection. Nothing is received until Run is called.
@@ -65,6 +67,7 @@ type Link struct {
 	stopRecheck func()
 
 	reads       atomic.Uint64 // how many times the peer has been heard
+	heardAt     atomic.Int64  // the watcher's count of ticks when it last was
 	heardBeside atomic.Bool   // since the watcher's last tick
 	suspect     atomic.Bool
 	discounted  atomic.Bool
@@ -74,6 +77,7 @@ type Link struct {
 	streams map[uint32]*stream // nil once the link has failed
 	lastID  uint32
 	askedAt uint64    // reads+1 when a stream was last opened
+	resting bool      // the watcher does not look at the link until wake is called, or its idle probe is due
 	out     *Buffer   // frames not yet written
 	batch   *Batch    // the last batch that was told to flush out
 	writing bool      // a goroutine is in flush, and will write out too
@@ -215,6 +219,7 @@ func (l *Link) Open(r Receiver) Stream {
 		l.lastID++
 	}
 	l.askedAt = l.reads.Load() + 1
+	l.wake()
 	s := &stream{link: l, id: l.lastID, receiver: r, opener: true, unannounced: true, openedAt: l.askedAt}
 	l.streams[s.id] = s
 	return s

@@ -9,104 +9,63 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/periodic"
+	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// Patience says when a quiet peer is probed, and what follows if it does not
-// answer. Anything at all from the peer counts as an answer.
-type Patience struct {
-	// Tick is how often links are looked at. The other times are counted in
-	// ticks, so a process that was itself paused does not blame its peers.
-	Tick time.Duration
+// maxRouteChecks bounds the connections that a watcher has under way to find out whether a silent peer's route works.
+const maxRouteChecks = 64
 
-	// A peer is probed once it has been quiet for Asked if a stream was opened
-	// since it was last heard, for Open if it has streams, and otherwise for about Idle.
-	Asked, Open, Idle time.Duration
-
-	// A probe that is unanswered for Suspect makes the link suspect, which costs
-	// nothing if wrong. After Abandon, streams that the peer has probably not
-	// seen end with ErrUnread. After Unanswered, unless that is 0, those whose
-	// response has not begun end with ErrLost. After Dead, the link fails.
-	Suspect, Abandon, Unanswered, Dead time.Duration
-
-	// Abandon and Unanswered are for a quiet fleet. They grow by up to this factor
-	// while peers, or the watcher's own ticks, have lately been slow.
-	Stretch float64
-	// PeerStretch, unless it is 0, is the most that slow peers alone can cause, so that
-	// one of them does not delay the watch on all others. The times start stretched by it.
-	PeerStretch float64
-
-	// RollCall, unless it is 0, has late answers to a tick's probes bring probes of all the quiet links, at most that often.
-	// The watcher so finds that it is itself cut off before it gives up on any stream.
-	// It then also measures the Lag, and adds to all the times above while there is one.
-	RollCall time.Duration
-}
-
-const (
-	// margin is how many times the slowest recent delay a peer gets before Abandon.
-	margin = 6
-	// A delay is forgotten at the rate of 1/e in this time.
-	memory = 10 * time.Second
-	// A probe is overdue after 1/overdueShare of Abandon.
-	overdueShare = 4
-	// A roll call needs one in lateShare of a tick's probes to be late. They are a sample of the links, of which
-	// a watcher that is cut off has lost over half. Among thousands of links, some probe is always late.
-	lateShare = 4
-)
-
-// stretchBy returns the factor that a delay calls for.
-func (p Patience) stretchBy(delay time.Duration) float64 {
-	return min(float64(margin*delay)/float64(max(p.Abandon, 1)), p.Stretch)
-}
-
-func (p Patience) stretched(factor float64) Patience {
-	for _, d := range []*time.Duration{&p.Abandon, &p.Unanswered} {
-		*d = time.Duration(max(factor, 1) * float64(*d))
-	}
-	return p
-}
-
-// allowing returns p with more time for each answer. It also probes later, since probes would lengthen the queue.
-func (p Patience) allowing(more time.Duration) Patience {
-	p.Asked, p.Open = p.Asked+more/4, p.Open+more/4
-	p.Suspect, p.Abandon, p.Dead = p.Suspect+more, p.Abandon+more, p.Dead+more
-	if p.Unanswered > 0 {
-		p.Unanswered += more
-	}
-	return p
-}
-
-// A Watcher probes any number of links from one timer.
+// A Watcher probes any number of links from one timer. A tick looks only at those that are awake, and rest.go says which those are.
 type Watcher struct {
 	patience Patience
+	ticks    atomic.Int64
+	// checkRoute closes a link, in the background, if its connection is dead and its route is not.
+	checkRoute func(*Link)
 
 	mu      sync.Mutex
 	links   map[*Link]*silence
+	awake   map[*Link]*silence
+	alarms  map[int64][]*Link // resting links, by the tick at which their idle probes are due
 	stretch float64
 	// callDue says that a roll call is wanted, and callIn how soon the next may be.
 	callDue bool
 	callIn  time.Duration
 	meter   lagMeter
 
-	lag                atomic.Int64
-	cutOff, anyOverdue atomic.Bool
+	// Only tick uses these. deaf is for how long no link that is awake has been heard, and beside says that one lives by datagrams alone.
+	deaf   time.Duration
+	beside bool
+
+	woken      wakeList
+	discounted atomic.Int64
+	lag        atomic.Int64
+	cutOff     atomic.Bool
 }
 
+// A silence is what a watcher knows of one link since it was last heard.
 type silence struct {
-	idle       time.Duration // spread, so that links made together are not probed together
+	spread     float64 // scales Idle, so that links made together are not probed together
 	reads      uint64
 	quiet      time.Duration
 	excused    time.Duration // how long it was quiet before that, with signs of life beside the link
 	lives      bool          // something came in the last tick, if only beside the link
+	spared     bool          // such signs of life have put its probe off
 	probed     bool
 	called     bool // the probe is a roll call's, and so brings no other
 	unanswered time.Duration
+	checked    bool // checkRoute has been called
+	silent     bool
+
+	restedAt, alarm int64 // the ticks at which its latest rest began, and at which that ends
 }
 
 // Watch returns a Watcher that works until ctx ends.
 func Watch(ctx context.Context, p Patience) *Watcher {
 	p.PeerStretch = cmp.Or(p.PeerStretch, p.Stretch)
-	w := &Watcher{patience: p, stretch: p.PeerStretch, links: map[*Link]*silence{}}
+	w := &Watcher{patience: p, stretch: p.PeerStretch, links: map[*Link]*silence{}, awake: map[*Link]*silence{}, alarms: map[int64][]*Link{}}
+	turns := make(chan struct{}, maxRouteChecks)
+	w.checkRoute = func(l *Link) { go l.CloseIfOvertaken(ctx, turns) }
 	go func() {
 		ticker := periodic.NewTicker(ctx, p.Tick)
 		defer ticker.Stop()
@@ -125,18 +84,36 @@ func Watch(ctx context.Context, p Patience) *Watcher {
 func (w *Watcher) add(l *Link) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.links[l] = &silence{idle: w.patience.Idle/2 + rand.N(w.patience.Idle+1)}
+	s := &silence{spread: 0.5 + rand.Float64()}
+	w.links[l], w.awake[l] = s, s
 }
 
 func (w *Watcher) remove(l *Link) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.links, l)
+	delete(w.awake, l)
+	if l.discounted.Swap(true) {
+		w.discounted.Add(-1)
+	}
+}
+
+// A round is what one tick has found so far.
+type round struct {
+	Patience
+	batch                         Batch
+	overdueAfter                  time.Duration
+	overdue, sampled, sampledLate int
+	heard                         bool
+	stuck                         bool // some probe has just been unanswered for sock.StuckAfter
+	distrust                      bool // of signs of life beside a link
 }
 
 func (w *Watcher) tick(late time.Duration) {
-	var b Batch
-	defer b.Flush()
+	var r round
+	defer r.batch.Flush()
+	r.distrust = w.patience.Troubled != nil && w.beside && w.deaf >= w.patience.Asked && w.patience.Troubled()
+	w.beside = false
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if late >= w.patience.Dead {
@@ -146,118 +123,165 @@ func (w *Watcher) tick(late time.Duration) {
 	// A watcher that hears its peers and cannot reach them is cut off too, so an open survey does not put that news off.
 	ended, open := w.meter.allowances()
 	p := w.patience.stretched(w.stretch)
-	overdueAfter := (p.Abandon + ended) / overdueShare
-	p = p.allowing(open)
-	var counted, overdue, sampled, sampledLate int
-	anyOverdue := false
-	for l, s := range w.links {
-		counts := !l.discounted.Load()
-		if counts {
-			counted++
-		}
-		s.lives = l.heardBeside.Load() && l.heardBeside.Swap(false)
-		inSample := counts && s.probed && s.unanswered == 0 && !s.called
-		if inSample {
-			sampled++
-		}
-		if reads := l.reads.Load(); reads != s.reads {
-			w.stretch = max(w.stretch, min(w.patience.stretchBy(s.unanswered), p.PeerStretch))
-			*s = silence{idle: s.idle, reads: reads, lives: true}
-			l.suspect.Store(false)
-			continue
-		}
-		if !s.probed {
-			s.quiet += p.Tick
-			s.probed = l.probe(&b, &p, s)
-			continue
-		}
-		if inSample {
-			sampledLate++
-		}
-		s.unanswered += p.Tick
-		if s.unanswered >= overdueAfter {
-			if anyOverdue = true; counts {
-				overdue++
-			}
-		}
-		if s.unanswered >= p.Suspect {
-			l.suspect.Store(true)
-		}
-		if s.unanswered >= p.Abandon {
-			l.silentAt.Store(s.reads + 1)
-			l.abandon(&b, p.Unanswered > 0 && s.unanswered >= p.Unanswered)
-		}
-		if s.unanswered >= p.Dead {
-			l.sock.Abort()
-		}
+	r.Patience, r.overdueAfter = p.allowing(open), (p.Abandon+ended)/overdueShare
+
+	w.wakeDue(w.ticks.Add(1))
+	for l, s := range w.awake {
+		w.look(&r, l, s)
 	}
-	w.cutOff.Store(2*overdue > counted)
-	w.anyOverdue.Store(anyOverdue)
-	probesLate := sampledLate > 0 && lateShare*sampledLate >= sampled
+	if w.deaf += p.Tick; r.heard {
+		w.deaf = 0
+	}
+	w.cutOff.Store(2*r.overdue > len(w.links)-int(w.discounted.Load()))
 	if p.RollCall > 0 {
-		w.meter.tick(&b, w.links, p.Tick, sampledLate > 0)
+		w.meter.tick(&r.batch, w.links, p.Tick, r.sampledLate > 0)
 		w.lag.Store(int64(w.meter.lag()))
 	}
-	w.callDue = (w.callDue || probesLate) && w.Lag() == 0
-	w.callRoll(&b)
+	probesLate := p.RollCall > 0 && r.sampledLate > 0 && lateShare*r.sampledLate >= r.sampled
+	// If no link at all is heard, a firewall may have dropped the idle ones too, and each would be found only when it is needed.
+	allLost := r.stuck && w.deaf >= sock.StuckAfter
+	w.callDue = (w.callDue || probesLate || allLost) && w.Lag() == 0
+	w.callRoll(&r.batch)
+}
+
+// look does one tick's work on a link that is awake.
+func (w *Watcher) look(r *round, l *Link, s *silence) {
+	counts := !l.discounted.Load()
+	s.lives = l.heardBeside.Load() && l.heardBeside.Swap(false)
+	inSample := counts && s.probed && s.unanswered == 0 && !s.called
+	if inSample {
+		r.sampled++
+	}
+	if reads := l.reads.Load(); reads != s.reads {
+		w.stretch = max(w.stretch, min(w.patience.stretchBy(s.unanswered), r.PeerStretch))
+		wasSilent := s.silent
+		*s, r.heard = silence{spread: s.spread, alarm: s.alarm, reads: reads, lives: true}, true
+		if l.suspect.Store(false); wasSilent {
+			l.tellSilence()
+		}
+		return
+	}
+	if !s.probed {
+		s.quiet += r.Tick
+		w.probe(r, l, s)
+		return
+	}
+	if inSample {
+		r.sampledLate++
+	}
+	s.unanswered += r.Tick
+	if s.unanswered >= r.overdueAfter && counts {
+		r.overdue++
+	}
+	if s.unanswered >= r.Suspect {
+		l.suspect.Store(true)
+	}
+	if s.unanswered >= sock.StuckAfter && !s.checked && w.Lag() == 0 {
+		s.checked, r.stuck = true, true
+		w.checkRoute(l)
+	}
+	if s.unanswered >= r.Abandon {
+		if l.silentAt.Store(s.reads + 1); !s.silent {
+			s.silent = true
+			l.tellSilence()
+		}
+		l.abandon(&r.batch, r.Unanswered > 0 && s.unanswered >= r.Unanswered)
+	}
+	if s.unanswered >= r.Dead {
+		l.sock.Abort()
+	}
+}
+
+func (l *Link) tellSilence() {
+	if l.opts.Silence != nil {
+		l.opts.Silence()
+	}
+}
+
+// probe sends a ping if the peer has been quiet for too long, and lets the link rest if nothing is expected of it.
+func (w *Watcher) probe(r *round, l *Link, s *silence) {
+	l.mu.Lock()
+	var limit time.Duration
+	switch {
+	case l.askedAt > l.reads.Load():
+		// A peer that lives, and whose kernel has the request, will soon answer by itself. A ping would cost three packets more.
+		if s.lives && l.sock.Acknowledged() {
+			s.excused, s.quiet = s.excused+s.quiet, 0
+		}
+		limit = min(r.Asked, r.Open-s.excused)
+	case len(l.streams) > 0:
+		if limit = r.Open; s.lives {
+			s.quiet, s.spared = 0, true
+		}
+		if w.beside = w.beside || s.spared; s.spared && r.distrust {
+			limit = 0
+		}
+	default:
+		if limit = time.Duration(s.spread * w.crowding() * float64(r.Idle)); s.quiet < limit && l.echo.pongs >= l.echo.pings {
+			w.rest(l, s, limit-s.quiet)
+		}
+	}
+	if s.probed = s.quiet >= limit; !s.probed {
+		l.mu.Unlock()
+		return
+	}
+	l.putPing()
+	l.release(&r.batch)
+}
+
+func (w *Watcher) crowding() float64 {
+	if w.patience.Crowd == 0 {
+		return 1
+	}
+	return max(1, float64(len(w.links))/float64(w.patience.Crowd))
+}
+
+// Crowding returns the factor by which the number of links lengthens Patience.Idle.
+func (w *Watcher) Crowding() float64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.crowding()
 }
 
 // callRoll makes the roll call that is due, if it is time. It needs w.mu.
 func (w *Watcher) callRoll(b *Batch) {
 	w.callIn = max(0, w.callIn-w.patience.Tick)
-	if w.patience.RollCall == 0 || !w.callDue || w.callIn > 0 {
+	if !w.callDue || w.callIn > 0 {
 		return
 	}
-	w.callDue, w.callIn = false, w.patience.RollCall
+	w.callDue, w.callIn = false, max(w.patience.RollCall, w.patience.Tick)
 	for l, s := range w.links {
-		if !s.probed && s.quiet > 0 {
+		if w.rouse(l, w.ticks.Load()); !s.probed && s.quiet > 0 {
 			s.probed, s.called = true, true
-			l.mu.Lock()
-			l.putPing()
-			l.release(b)
+			l.Ping(b)
 		}
 	}
 }
 
 // Discount has the link's watcher leave it out of CutOff and Lag, so that a peer with several links has only one vote.
-func (l *Link) Discount() { l.discounted.Store(true) }
+func (l *Link) Discount() {
+	if !l.discounted.Swap(true) && l.opts.Watcher != nil {
+		l.opts.Watcher.discounted.Add(1)
+	}
+}
 
 // CutOff reports whether over half of the links are overdue with their answers to probes.
 func (w *Watcher) CutOff() bool { return w.cutOff.Load() }
-
-// AnyOverdue reports whether any link is.
-func (w *Watcher) AnyOverdue() bool { return w.anyOverdue.Load() }
 
 // Doubt makes the link's watcher probe the peer soon, even if the link is idle.
 func (l *Link) Doubt() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.askedAt = l.reads.Load() + 1
+	l.wake()
 }
 
-// probe sends a ping if the peer has been quiet for too long.
-func (l *Link) probe(b *Batch, p *Patience, s *silence) (sent bool) {
-	l.mu.Lock()
-	limit := s.idle
-	if l.askedAt > l.reads.Load() {
-		// A peer that lives, and whose kernel has the request, will soon answer by itself. A ping would cost three packets more.
-		if s.lives && l.sock.Acknowledged() {
-			s.excused, s.quiet = s.excused+s.quiet, 0
-		}
-		limit = min(p.Asked, p.Open-s.excused)
-	} else if len(l.streams) > 0 {
-		limit = p.Open
-		if s.lives {
-			s.quiet = 0
-		}
+// CloseIfOvertaken closes a link that was dialled, and whose peer has owed an answer for sock.StuckAfter, if sock.Conn.Overtaken
+// finds its connection dead. A Watcher calls it. It takes up to a second, beside its wait for one of turns, which may be nil.
+func (l *Link) CloseIfOvertaken(ctx context.Context, turns chan struct{}) {
+	if l.sock.Overtaken(ctx, turns) {
+		l.Abort()
 	}
-	if s.quiet < limit {
-		l.mu.Unlock()
-		return false
-	}
-	l.putPing()
-	l.release(b)
-	return true
 }
 
 // Abandon ends the streams whose response has not begun, as if the peer had gone silent.

@@ -14,6 +14,9 @@ func (w *Watcher) Look() int {
 	return len(w.links)
 }
 
+// plant adds a link that has no connection.
+func (w *Watcher) plant(l *Link, s silence) { w.links[l], w.awake[l] = &s, &s }
+
 func TestPatienceFollowsTheRecentDelays(t *testing.T) {
 	const ms = time.Millisecond
 	stopped, stop := context.WithCancel(t.Context())
@@ -42,7 +45,7 @@ func TestPatienceFollowsTheRecentDelays(t *testing.T) {
 	want("after a pause longer than any link lasts", 60*ms)
 
 	l := &Link{}
-	w.links[l] = &silence{probed: true, unanswered: 40 * ms}
+	w.plant(l, silence{probed: true, unanswered: 40 * ms})
 	l.reads.Add(1)
 	w.tick(0)
 	want("after a slow answer", 240*ms)
@@ -54,7 +57,7 @@ func TestOneSlowPeerDelaysTheWatchOnOthersOnlySoFar(t *testing.T) {
 	stop() // The test makes the ticks.
 	w := Watch(stopped, Patience{Tick: time.Millisecond, Abandon: abandon, Dead: time.Hour, Stretch: 8, PeerStretch: 2})
 	paused := &Link{}
-	w.links[paused] = &silence{probed: true, unanswered: 1500 * time.Millisecond}
+	w.plant(paused, silence{probed: true, unanswered: 1500 * time.Millisecond})
 	paused.reads.Add(1)
 	w.tick(0)
 	if got := w.patience.stretched(w.stretch).Abandon; got != 2*abandon {
@@ -67,11 +70,11 @@ func TestOnlyAShareOfLateProbesBringsARollCall(t *testing.T) {
 		const tick = 50 * time.Millisecond
 		w := &Watcher{
 			patience: Patience{Tick: tick, Abandon: time.Hour, Dead: time.Hour, RollCall: time.Second},
-			links:    map[*Link]*silence{},
+			links:    map[*Link]*silence{}, awake: map[*Link]*silence{},
 		}
 		for i := range 40 {
 			l := new(Link)
-			w.links[l] = &silence{probed: true}
+			w.plant(l, silence{probed: true})
 			if i >= late {
 				l.reads.Add(1)
 			}

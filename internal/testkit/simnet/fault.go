@@ -27,6 +27,20 @@ func (n *Network) Isolate(name string) (heal func()) {
 	return func() { out(); in() }
 }
 
+// DropStreams loses from now on all that is sent on the open streams among the named machines, as a firewall does that
+// has lost its state. Neither end is told. New streams and datagrams pass.
+func (n *Network) DropStreams(names ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, m := range n.machines {
+		for c := range m.conns {
+			if slices.Contains(names, m.name) && slices.Contains(names, c.out.to.name) {
+				c.in.dropped, c.out.dropped = true, true
+			}
+		}
+	}
+}
+
 // Degrade adds a path's delay, jitter, loss and duplicates to all that a machine sends and receives, until heal is called.
 func (n *Network) Degrade(name string, p Path) (heal func()) {
 	n.mu.Lock()

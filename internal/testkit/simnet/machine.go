@@ -159,6 +159,8 @@ func (m *Machine) dial(ctx context.Context, addr string) (*conn, error) {
 		lost, wait := path.Cut || !peer.paused && n.path(peer, m).Cut || n.happens(path.Loss), n.flightTime(path)+n.flightTime(path)
 		if lost {
 			wait = synTime
+		} else {
+			wait += n.queueTime(m, peer)
 		}
 		if wait > 0 {
 			n.mu.Unlock()

@@ -29,6 +29,7 @@ type pipe struct {
 	end    error // what the reader gets after ready, once that has arrived
 	// deaf says that the reader has closed, and broken that the writer has learned so.
 	deaf, broken bool
+	dropped      bool // nothing more arrives
 }
 
 // A segment is one write, or with end set the last word of the writer.
@@ -66,6 +67,9 @@ func (p *pipe) send(s segment) {
 
 // deliver hands over, in order, the segments that are due.
 func (p *pipe) deliver() {
+	if p.dropped {
+		return
+	}
 	n := p.from.net
 	cut := n.path(p.from, p.to).Cut
 	for now := time.Now(); !cut && len(p.flight) > 0 && !p.flight[0].due.After(now); p.flight = p.flight[1:] {

@@ -35,6 +35,7 @@ type Conn struct {
 	reading, writing call
 	// simulated is nil on the real system, and otherwise takes the place of raw and fd.
 	simulated SimulatedConn
+	dialled   string // the address that Connect was given
 
 	// BeforeRead, if set, runs on the reading goroutine each time that
 	// everything read so far has been used up.
@@ -314,22 +315,26 @@ func (c *Conn) Wrote() bool { return c.wrote.Swap(false) }
 // Hearing returns when the peer's last packet came, and the round trip to it. If the peer has acknowledged
 // everything, or the system does not say, that time is now.
 func (c *Conn) Hearing() (last time.Time, trip time.Duration) {
-	quiet, trip := c.silence()
-	return time.Now().Add(-quiet), trip
+	h := c.silence()
+	return time.Now().Add(-h.quiet), h.trip
 }
 
 // Acknowledged reports whether the peer's kernel keeps up with what was sent, as far as the system says.
-func (c *Conn) Acknowledged() bool {
-	quiet, _ := c.silence()
-	return quiet == 0
+func (c *Conn) Acknowledged() bool { return c.silence().quiet == 0 }
+
+// A silence is what the kernel knows of a peer that has yet to acknowledge everything.
+type silence struct {
+	quiet, trip time.Duration
+	inFlight    bool // otherwise the bytes wait for the peer's window
 }
 
-func (c *Conn) silence() (quiet, trip time.Duration) {
+func (c *Conn) silence() (s silence) {
 	if c.simulated != nil {
-		quiet, trip = c.simulated.Hearing()
+		s.quiet, s.trip = c.simulated.Hearing()
+		s.inFlight = s.quiet > 0
 	}
-	_ = c.control(func(fd uintptr) { quiet, trip = hearing(fd) }) // fails only if c is closed
-	return quiet, trip
+	_ = c.control(func(fd uintptr) { s = hearing(fd) }) // fails only if c is closed
+	return s
 }
 
 // Closed reports whether the descriptor has been closed.

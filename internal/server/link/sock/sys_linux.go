@@ -56,12 +56,13 @@ func setResendTime(fd uintptr, d time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(d.Microseconds())) // Linux before 6.15 keeps its default
 }
 
-func hearing(fd uintptr) (quiet, trip time.Duration) {
+func hearing(fd uintptr) silence {
 	var info unix.TCPInfo
 	size := uint32(unix.SizeofTCPInfo)
 	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 || info.Unacked == 0 && info.Notsent_bytes == 0 {
-		return 0, 0
+		return silence{}
 	}
-	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond, time.Duration(info.Rtt) * time.Microsecond
+	quiet := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
+	return silence{quiet: quiet, trip: time.Duration(info.Rtt) * time.Microsecond, inFlight: info.Unacked > 0}
 }

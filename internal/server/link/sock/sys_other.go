@@ -25,4 +25,4 @@ func tuneListener(uintptr, time.Duration) error { return nil }
 
 func setResendTime(uintptr, time.Duration) {}
 
-func hearing(uintptr) (quiet, trip time.Duration) { return 0, 0 }
+func hearing(uintptr) silence { return silence{} }

@@ -40,7 +40,11 @@ func Connect(ctx context.Context, addr string) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(tcp.(Socket))
+	c, err := New(tcp.(Socket))
+	if err == nil {
+		c.dialled = addr
+	}
+	return c, err
 }
 
 // Handshake is the second half of Dial. It closes c if it fails.

@@ -1,0 +1,77 @@
+package link
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+// unconnected returns a stopped watcher with links whose pings go nowhere.
+func unconnected(t *testing.T, p Patience, n int) (*Watcher, []*Link) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop() // The test makes the ticks.
+	w, links := Watch(stopped, p), make([]*Link, n)
+	for i := range links {
+		links[i] = &Link{opts: Options{Watcher: w}, streams: map[uint32]*stream{}, writing: true}
+		w.add(links[i])
+	}
+	return w, links
+}
+
+func (l *Link) hear() {
+	l.heardAt.Store(l.opts.Watcher.ticks.Load())
+	l.reads.Add(1)
+	l.echo.pongs = l.echo.pings
+}
+
+var restingPatience = Patience{Tick: time.Millisecond, Open: time.Hour, Idle: 100 * time.Millisecond, Abandon: time.Hour, Dead: time.Hour}
+
+func TestATickLooksOnlyAtLinksThatAreInUse(t *testing.T) {
+	w, links := unconnected(t, restingPatience, 1000)
+	if w.tick(0); len(w.awake) != 0 {
+		t.Fatalf("%d idle links are awake", len(w.awake))
+	}
+	links[0].Open(nil)
+	links[1].Doubt()
+	if w.tick(0); len(w.awake) != 2 || links[0].echo.pings != 1 || links[1].echo.pings != 1 {
+		t.Fatalf("%d links are awake, and the two in use had %d and %d pings", len(w.awake), links[0].echo.pings, links[1].echo.pings)
+	}
+	links[0].hear()
+	links[1].hear()
+	w.tick(0)
+	if w.tick(0); len(w.awake) != 1 || w.awake[links[0]] == nil {
+		t.Errorf("%d links are awake, of which one has a stream", len(w.awake))
+	}
+}
+
+func TestARestingLinkIsProbedWhenItHasBeenQuietForItsIdleTime(t *testing.T) {
+	for _, c := range []struct{ crowd, heardAt, want int }{{0, 0, 100}, {0, 30, 131}, {0, 99, 200}, {2, 0, 200}} {
+		p := restingPatience
+		p.Crowd = c.crowd
+		w, links := unconnected(t, p, 4)
+		for _, s := range w.links {
+			s.spread = 1
+		}
+		tick := 0
+		for links[0].echo.pings == 0 && tick < 1000 {
+			w.tick(0)
+			if tick++; tick == c.heardAt {
+				links[0].hear()
+			}
+		}
+		if tick != c.want {
+			t.Errorf("%+v: the ping left at tick %d", c, tick)
+		}
+	}
+}
+
+func BenchmarkATickOfTenThousandIdleLinks(b *testing.B) {
+	w := &Watcher{patience: restingPatience, links: map[*Link]*silence{}, awake: map[*Link]*silence{}, alarms: map[int64][]*Link{}}
+	w.patience.Idle = 1000 * time.Hour
+	for range 10_000 {
+		w.add(&Link{opts: Options{Watcher: w}})
+	}
+	for b.Loop() {
+		w.tick(0)
+	}
+}
