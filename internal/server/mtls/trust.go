@@ -99,7 +99,15 @@ func (a authority) refuses(h Holder) bool {
 	return h.Generation < least || h.Generation == least && h.Replacement != a.replacements[h.Peer]
 }
 
-const recheckEvery = 15 * time.Second
+// Connections are checked each recheckEvery, at a multiple of recheckStep since the process began, so that thousands share few wake-ups.
+const recheckEvery, recheckStep = 15 * time.Second, 50 * time.Millisecond
+
+var processBegan = time.Now()
+
+func onRecheckStep(d time.Duration) time.Duration {
+	age := time.Since(processBegan)
+	return (age + d).Round(recheckStep) - age
+}
 
 // Recheck closes conn, which was dialled or accepted under config, soon after its peer is
 // removed. Call stop once the connection has ended.
@@ -113,12 +121,12 @@ func Recheck(ctx context.Context, conn *tls.Conn, config *tls.Config) (stop func
 		case config.VerifyConnection(state) != nil:
 			conn.Close()
 		default:
-			periodic.AfterFunc(ctx, recheckEvery, check)
+			periodic.AfterFunc(ctx, onRecheckStep(recheckEvery), check)
 		}
 	}
 	if config.VerifyConnection != nil {
 		// Retiring an authority ends every connection. Those of one node began together, and must not end together.
-		periodic.AfterFunc(ctx, rand.N(recheckEvery), check)
+		periodic.AfterFunc(ctx, onRecheckStep(rand.N(recheckEvery)), check)
 	}
 	return func() { stopped.Store(true) }
 }

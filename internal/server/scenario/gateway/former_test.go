@@ -133,9 +133,10 @@ func TestAnAnswerIsLostOnlyIfBothOfASeatsNodesSaySo(t *testing.T) {
 		stalled := time.Now()
 		w.stallLink(1900 * time.Millisecond)
 		w.startNext()
-		time.Sleep(time.Until(stalled.Add(time.Second)))
+		// The former node's link is silent by now, and the gateway has yet to put a new one in its place.
+		time.Sleep(time.Until(stalled.Add(500 * time.Millisecond)))
 		kept.refused(kept.ask(), problem.SeatUnavailable)
-		time.Sleep(time.Second)
+		time.Sleep(time.Until(stalled.Add(2 * time.Second)))
 		w.expectResumed(kept, "kept")
 		lost.refused(lost.ask(), problem.NotHeld)
 	})
