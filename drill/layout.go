@@ -44,6 +44,8 @@ type Layout struct {
 	PlatformPerSeat bool `json:"platform_per_seat,omitempty"`
 	// Thin says that nodes run inside their platforms' processes.
 	Thin bool `json:"thin,omitempty"`
+	// Shortcut says that light phones send their requests straight to the gateways, on a relay's links.
+	Shortcut bool `json:"shortcut,omitempty"`
 }
 
 // A Host is one computer's part in a run.

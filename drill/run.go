@@ -23,6 +23,8 @@ type Options struct {
 	PlatformPerSeat bool
 	// Thin runs the nodes inside their platforms' processes, so that thousands fit.
 	Thin bool
+	// Shortcut has light phones pass the relays by.
+	Shortcut bool
 	// Keep, if set, is a new folder that takes the deployment, its logs and the histories, and is
 	// not removed afterwards.
 	Keep string
@@ -43,7 +45,7 @@ func Run(ctx context.Context, plan *workload.Plan, opts Options) (_ *report.Repo
 	if err := layout.checkThin(plan); err != nil {
 		return nil, err
 	}
-	split := Split{Real: []Player{{Speed: 1}}, Probes: opts.Probes, Shares: opts.Shares}
+	split := Split{Real: []Player{{Speed: 1}}, Probes: opts.Probes, Shares: opts.Shares, Shortcut: opts.Shortcut}
 	if opts.Probes < 1 {
 		split.Light = split.Real
 	}

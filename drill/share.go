@@ -21,9 +21,13 @@ import (
 	"larchmere.example/blindlot/drill/report"
 	"larchmere.example/blindlot/drill/rig"
 	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/provision"
+	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/phone/transport"
+	"larchmere.example/blindlot/internal/relay"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/patient"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
@@ -120,6 +124,11 @@ func (s *share) playLoad(ctx context.Context) error {
 		return err
 	}
 	opts.Account = func(name string) (string, error) { return accounts.Mint(name, time.Now().Add(time.Hour)) }
+	if s.layout.Shortcut && opts.Share.Light() {
+		if opts.Shortcut, err = s.shortcut(); err != nil {
+			return err
+		}
+	}
 	var adversary sync.WaitGroup
 	if s.Index < s.plan.Scale.TargetedDevices && !opts.Share.Light() {
 		a, err := s.arm()
@@ -145,6 +154,20 @@ func (s *share) playLoad(ctx context.Context) error {
 	sampling.Wait()
 	adversary.Wait()
 	return err
+}
+
+// shortcut borrows the first relay's identity and its list of gateways.
+func (s *share) shortcut() (*load.Shortcut, error) {
+	t, err := topology.Load(s.folder.Topology())
+	if err != nil {
+		return nil, err
+	}
+	var cfg relay.Config
+	if err := config.Load(s.folder.Config(t.With(mtls.Relay)[0].Name), &cfg); err != nil {
+		return nil, err
+	}
+	id, err := mtls.Load(cfg.TLS)
+	return &load.Shortcut{Relay: id, Gateways: cfg.Gateways}, err
 }
 
 // arm returns the adversary of this share's targeted devices.

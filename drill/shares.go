@@ -26,6 +26,8 @@ type Split struct {
 	// Shares is the number of processes that play phones, on all those hosts together.
 	// Zero gives as many as the load needs, and at least one a host.
 	Shares int
+	// Shortcut has light phones pass the relays by.
+	Shortcut bool
 }
 
 // What one process of the generator is given at most, unless the user says otherwise. A busy process
@@ -89,10 +91,12 @@ func (l *Layout) split(plan *workload.Plan, s Split, host func(name string) *Hos
 	switch {
 	case !(realPart > 0) || len(s.Light) > 0 && realPart >= 1:
 		return errors.New("with light phones, the probes' share must lie above 0 and below 1")
+	case s.Shortcut && (len(s.Light) == 0 || plan.Clients.NextTurnShare > 0):
+		return errors.New("the shortcut is for light phones, and cannot vouch for a chat's later turns")
 	case realShares < len(s.Real) || lightShares < len(s.Light) || realShares+lightShares > record.MaxShares:
 		return fmt.Errorf("each host of phones needs a share, and the load can be split into at most %d", record.MaxShares)
 	}
-	l.Bounds = []float64{0}
+	l.Bounds, l.Shortcut = []float64{0}, s.Shortcut
 	l.deal(s.Real, realShares, realPart, host)
 	if lightShares > 0 {
 		l.Probes = realShares

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/drill/light"
+	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/drill/link"
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/timing"
@@ -47,6 +48,8 @@ type Options struct {
 	Expired func() (token.Token, error)
 	// Ahead, if set, says how far the clock of a seat's machine is ahead of this one's.
 	Ahead func(seat uint32) time.Duration
+	// Shortcut, if set, is for a share of light phones.
+	Shortcut *Shortcut
 	// Intercept, if set, gives a targeted device its transport to relays and issuers.
 	Intercept func(device uint64, honest http.RoundTripper) http.RoundTripper
 }
@@ -69,6 +72,7 @@ type Generator struct {
 	pools          []*keptPool       // by link
 	watcher        client.Watcher
 	lightFleet     *light.Fleet
+	shortcut       *lean.Shortcut
 	phones         phones
 	warmCheckpoint record.Checkpoint
 	accounts       atomic.Uint64
@@ -158,8 +162,12 @@ func (g *Generator) Run(ctx context.Context) error {
 	go g.fleet.follow(ctx, own)
 	go g.tokens.refill(ctx, own)
 	go g.tokens.keepAhead(ctx, own)
-	for _, pool := range g.pools {
-		go pool.fill(ctx)
+	if g.Shortcut == nil {
+		for _, pool := range g.pools {
+			go pool.fill(ctx)
+		}
+	} else if err := g.openShortcut(ctx); err != nil {
+		return fmt.Errorf("fetching the shortcut's view: %w", err)
 	}
 
 	g.pending.Go(func() { g.play(g.Plan.Questions(g.Share)) })

@@ -81,6 +81,7 @@ func (s *session) openLean(k kept) {
 	s.link, s.lean = k.link, k.lean
 	if s.lean == nil {
 		s.lean = lean.New(s.g.loop)
+		s.lean.Shortcut = s.g.shortcut
 	}
 	s.lean.Use(s.link)
 }

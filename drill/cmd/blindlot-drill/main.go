@@ -153,7 +153,8 @@ func (f *flags) probes() (shareOf func(*workload.Plan) float64) {
 	}
 }
 
-func (f *flags) processes(platformPerSeat, thin *bool) {
+func (f *flags) processes(platformPerSeat, thin, shortcut *bool) {
+	f.BoolVar(shortcut, "shortcut", false, "have light phones send their sealed requests straight to the gateways, on a relay's links")
 	f.BoolVar(thin, "thin", false, "run the nodes inside their platforms' processes, so that thousands fit")
 	f.BoolVar(platformPerSeat, "platform-per-seat", false, "give every seat a platform process of its own, as in production")
 }
@@ -169,7 +170,7 @@ func run(ctx context.Context, f *flags) error {
 	f.IntVar(&opts.Shares, "shares", 0, "the `number` of processes that play phones (default: as many as the load needs)")
 	f.StringVar(&opts.Keep, "keep", "", "a new `folder` in which to keep the deployment, its logs and the histories")
 	probes := f.probes()
-	f.processes(&opts.PlatformPerSeat, &opts.Thin)
+	f.processes(&opts.PlatformPerSeat, &opts.Thin, &opts.Shortcut)
 	p, err := f.parseWorkload("report")
 	if err != nil {
 		return err
@@ -208,7 +209,7 @@ func plan(_ context.Context, f *flags) error {
 	load := f.String("load", "", "the `hosts` that run the real client, separated by commas or spaces; as HOST=SPEED, each gets load in proportion")
 	light := f.String("light", "", "the `hosts` of light phones, in the same form; needs --probes")
 	probes := f.probes()
-	f.processes(&s.PlatformPerSeat, &s.Thin)
+	f.processes(&s.PlatformPerSeat, &s.Thin, &s.Shortcut)
 	lists := map[mtls.Role]*string{}
 	for _, role := range topology.Roles {
 		lists[role] = f.String(string(role), "", "the `hosts` of the "+string(role)+" machines; list one twice to give it two")

@@ -29,6 +29,8 @@ const (
 type Transport struct {
 	// Trips is for the caller to feed, as the shipped transport's is.
 	Trips transport.Trips
+	// Shortcut, if set, carries every request in place of a connection.
+	Shortcut *Shortcut
 
 	loop    *link.Loop
 	link    *link.Link
@@ -109,7 +111,11 @@ func rest(c conn, idleTime time.Duration) {
 // Start sends a request. The reader is told of nothing before Start has returned.
 func (t *Transport) Start(r Request, reader Reader) *Exchange {
 	x := &Exchange{Request: r, transport: t, reader: reader}
-	t.route(x, r.Fresh)
+	if t.Shortcut != nil {
+		x.board(&shortStream{Shortcut: t.Shortcut}, false)
+	} else {
+		t.route(x, r.Fresh)
+	}
 	return x
 }
 
@@ -159,7 +165,7 @@ func newest[C conn](t *Transport, addr string, fits func(C) bool) (none C) {
 
 // Connected reports whether a connection to addr could take an urgent request now.
 func (t *Transport) Connected(addr string) bool {
-	return newest(t, addr, (*tcpConn).takesTurn) != nil || newest(t, addr, func(c *quicConn) bool { return c.confirmed }) != nil
+	return t.Shortcut != nil || newest(t, addr, (*tcpConn).takesTurn) != nil || newest(t, addr, func(c *quicConn) bool { return c.confirmed }) != nil
 }
 
 // PassOn readies the Transport for another phone, and reports whether it has a ticket. It keeps only the newest.
