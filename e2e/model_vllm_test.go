@@ -72,6 +72,8 @@ func TestRealVLLM(t *testing.T) {
 		}
 	})
 	t.Run("each chat reuses its own prompt and no other", func(t *testing.T) { reusesOnlyItsOwn(t, f, direct) })
+	t.Run("a question is one inference", func(t *testing.T) { takesOneInference(t, f, direct) })
+	t.Run("a short prompt is read before long ones", func(t *testing.T) { readsShortPromptsFirst(t, f, direct) })
 }
 
 // A vllmCase is a chat for the model that scripts/vllm has tuned. Its lessons say what that model means to write.

@@ -49,6 +49,9 @@ func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a
 			return err
 		}
 	}
+	if n.turnsAway(u.turn.Chat) {
+		return nodestate.ErrBusy
+	}
 	if err := n.slots.acquire(ctx, refusedAt); err != nil {
 		return err // The parts and the history stay, for the phone may ask again.
 	}

@@ -45,6 +45,8 @@ type Node struct {
 	draining atomic.Bool
 	// full is set while answers has no room for another.
 	full atomic.Bool
+	// crowded is set while a Bounded engine is.
+	crowded atomic.Bool
 	// A stopping node has left once its address is free for the next, and vacated once it no longer needs its engine either.
 	// handOver says that the next node is waiting.
 	handOver, left, vacated event
@@ -74,7 +76,7 @@ func New(config Config, seat nodeid.Seat, engine Engine) *Node {
 	return n
 }
 
-// Health returns what the node tells its platform. It also fits the slots to the engine's servers, since the platform calls it twice a second.
+// Health returns what the node tells its platform. It also fits the slots and the load to the engine's servers, since the platform calls it twice a second.
 func (n *Node) Health() launch.Health {
 	slots := n.config.Slots
 	if r, ok := n.engine.(Replicated); ok {
@@ -82,6 +84,7 @@ func (n *Node) Health() launch.Health {
 		slots = max(slots*healthy/max(all, 1), 1)
 		n.slots.resize(slots)
 	}
+	n.noteCrowding()
 	health := launch.Health{
 		Ready:    n.keyring.Load().bundle != nil && !n.draining.Load(),
 		Vacated:  n.vacated.isSet(),
@@ -110,6 +113,9 @@ func (n *Node) Health() launch.Health {
 func (n *Node) State() []byte {
 	ring := n.keyring.Load()
 	state := nodestate.State{Serving: ring.bundle != nil && !n.draining.Load(), Load: nodestate.Load(n.slots.level.Load()), Bundle: ring.bundle}
+	if n.crowded.Load() {
+		state.Load = max(state.Load, nodestate.Busy)
+	}
 	if n.full.Load() {
 		state.Load = nodestate.Packed
 	}

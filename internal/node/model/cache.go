@@ -55,8 +55,8 @@ func (s salt) placement() placement {
 	return placement{Salt: hex.EncodeToString(s[:])}
 }
 
-// complete is server.complete for a turn of the given chat.
-func (e *Engine) complete(ctx context.Context, owner salt, r chat.Request, each func(*chat.Completion) error) error {
+// completeNow is server.complete for a turn of the given chat.
+func (e *Engine) completeNow(ctx context.Context, owner salt, r chat.Request, each func(*chat.Completion) error) error {
 	switch {
 	case e.slots != nil:
 		return e.slots.complete(ctx, owner, r, each)
@@ -135,7 +135,7 @@ func (e *Engine) checkCache(ctx context.Context) error {
 		if err == nil {
 			r := oneToken(chat.Message{Role: chat.User, Content: &chat.Content{Text: "This is a test of the cache." + strings.Repeat(" a", words)}})
 			r.Model, r.Messages = e.name(""), append(r.Messages, later...)
-			err = e.complete(ctx, owner, r, func(event *chat.Completion) error {
+			err = e.completeNow(ctx, owner, r, func(event *chat.Completion) error {
 				if event.Usage != nil {
 					usage = *event.Usage
 				}

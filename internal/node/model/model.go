@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/node/model/balance"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -39,8 +40,10 @@ type Engine struct {
 	tally     tally
 	intake    intake
 	// slots is set if llama.cpp keeps each chat's prompt for its next turn, and salted if vLLM does.
-	slots  *slotTable
-	salted bool
+	slots   *slotTable
+	salted  bool
+	limits  balance.Limits
+	station station
 }
 
 // Connect waits until the server that the platform has launched lists its models, which may be
@@ -117,6 +120,8 @@ func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc
 	if err := e.startCache(ctx, config, want.Kind != ""); err != nil {
 		return nil, fmt.Errorf("checking the model server's prompt cache: %w", err)
 	}
+	e.limits = e.learnLimits(ctx, config.PromptChunk())
+	e.join(balance.New(1, e.spare.slots), 0)
 	return e, nil
 }
 
@@ -135,6 +140,7 @@ func (e *Engine) Watch(ctx context.Context) error {
 	if e.slots != nil {
 		go e.slots.tidy(watching)
 	}
+	go e.watchMemory(watching)
 	return e.tester.watch(ctx)
 }
 
@@ -148,6 +154,10 @@ func (e *Engine) Health() launch.EngineHealth {
 // Answer implements node.Engine. When the phone goes, the connection closes,
 // which is how these servers are told to stop work.
 func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) error {
+	return e.answerIn(ctx, e.station.balancer.Enter(chatFor(q.Chat), estimateTokens(q), anyServer), q, a)
+}
+
+func (e *Engine) answer(ctx context.Context, q *node.Question, a node.Answer) error {
 	var j *job
 	var err error
 	switch q.Method + " " + q.Path {

@@ -84,7 +84,7 @@ func (p *renderer) lost(ctx context.Context, s sketch) (map[int]bool, error) {
 	if p.whole[s.digest()] {
 		return nil, nil
 	}
-	prefix, lost := rand.Text()[:12], map[int]bool{}
+	prefix, lost := rand.Text()[:6], map[int]bool{}
 	marked := s(func(mark int) string {
 		lost[mark] = true
 		return prefix + strconv.Itoa(mark) + "X"

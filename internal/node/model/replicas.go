@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/node/model/balance"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -40,7 +41,7 @@ func Start(ctx context.Context, boot launch.Boot, config node.Config) (node.Engi
 		return nil, err
 	}
 	return connectReplicas(ctx, boot.ModelSockets, boot.Late, config.Slots, func(i int) (*Engine, error) {
-		return connect(ctx, model, slotsEach(len(model.Replicas), config.Slots), dialer(boot.ModelSockets[i]))
+		return connect(ctx, model, balance.SlotsEach(len(model.Replicas), config.Slots), dialer(boot.ModelSockets[i]))
 	})
 }
 
@@ -48,7 +49,7 @@ func Start(ctx context.Context, boot launch.Boot, config node.Config) (node.Engi
 // so a sick one takes out only its own slots.
 type replicas struct {
 	all      []*replica
-	balancer *balancer
+	balancer *balance.Balancer
 }
 
 type replica struct {
@@ -68,7 +69,7 @@ type replica struct {
 // connectReplicas waits for no late server, and fails only if all the others do.
 func connectReplicas(ctx context.Context, sockets []string, late launch.Servers, slots int, connect func(server int) (*Engine, error)) (*replicas, error) {
 	count := len(sockets)
-	rs, shared := &replicas{balancer: newBalancer(count, slots)}, newEasels()
+	rs, shared := &replicas{balancer: balance.New(count, slots)}, newEasels()
 	firstTries := make(chan error, count)
 	for i := range count {
 		r := &replica{connected: make(chan struct{})}
@@ -78,6 +79,7 @@ func connectReplicas(ctx context.Context, sockets []string, late launch.Servers,
 				e, err := connect(i)
 				if err == nil {
 					e.socket, e.easels = sockets[i], shared
+					e.join(rs.balancer, i)
 					r.engine.Store(e)
 					r.up.Store(true)
 					close(r.connected)
@@ -147,7 +149,7 @@ func (rs *replicas) Yield(servers launch.Servers) {
 	}
 	for i, r := range rs.all {
 		r.asked.Store(servers.Has(i) && (othersServe || r.asked.Load()))
-		r.yielded.Store(r.asked.Load() && rs.balancer.isIdle(i))
+		r.yielded.Store(r.asked.Load() && rs.balancer.IsIdle(i))
 		if stop := r.stopWatch.Load(); stop != nil && r.yielded.Load() {
 			(*stop)()
 		}
@@ -183,24 +185,31 @@ func (rs *replicas) Watch(ctx context.Context) error {
 // Answer implements node.Engine. A question that one server fails before any output, and that the phone would take to another seat,
 // first goes to one more server here. That costs no redraw. One that has stalled does not, since it may hang each server that it meets.
 func (rs *replicas) Answer(ctx context.Context, q *node.Question, a node.Answer) error {
-	out, failed := &watchedAnswer{Answer: a}, noServer
+	out, failed := &watchedAnswer{Answer: a}, -1
 	var err error = errFailed
 	for range 2 {
-		i := rs.balancer.enter(saltOf(q.Chat), func(i int) bool { return i != failed && rs.all[i].takesQuestions() })
-		if i == noServer {
+		turn := rs.balancer.Enter(chatFor(q.Chat), estimateTokens(q), func(i int) bool { return i != failed && rs.takesQuestions(i) })
+		if turn == nil {
 			break
 		}
-		e, began := rs.all[i].engine.Load(), time.Now()
-		func() {
-			defer rs.balancer.leave(i)
-			err = e.Answer(ctx, q, out)
-		}()
+		e, began := rs.all[turn.Server()].engine.Load(), time.Now()
+		err = e.answerIn(ctx, turn, q, out)
 		if out.begun || !errors.Is(err, problem.EngineFailed) || time.Since(began) >= e.server.stall {
 			break
 		}
-		failed = i
+		failed = turn.Server()
 	}
 	return err
+}
+
+func (rs *replicas) takesQuestions(server int) bool { return rs.all[server].takesQuestions() }
+
+// Crowded implements node.Bounded.
+func (rs *replicas) Crowded() bool { return rs.balancer.Crowded(rs.takesQuestions) }
+
+// TurnsAway implements node.Bounded.
+func (rs *replicas) TurnsAway(secret [32]byte) bool {
+	return rs.balancer.TurnsAway(chatFor(secret), rs.takesQuestions)
 }
 
 // A watchedAnswer notes whether an Engine has begun its output, which it always does with a header.

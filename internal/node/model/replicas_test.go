@@ -204,16 +204,6 @@ func TestASeatStartsWithoutABadServerButNotWithoutAll(t *testing.T) {
 	})
 }
 
-func TestAChatLeavesItsServerOnlyForAFreeSlotAndFromAQueue(t *testing.T) {
-	b, got := newBalancer(2, 32), ""
-	for range 20 {
-		got += fmt.Sprint(b.enter(salt{1}, func(int) bool { return true }))
-	}
-	if got != strings.Repeat("1", 17)+"000" {
-		t.Error(got)
-	}
-}
-
 func TestANodeRefusesReplicasThatItsPlatformHasNotLaunched(t *testing.T) {
 	config := node.Config{Slots: 8, Model: &launch.Model{Replicas: make([]launch.Replica, 2)}}
 	if _, err := Start(t.Context(), launch.Boot{ModelSocket: "/a", Development: true}, config); err == nil || !strings.Contains(err.Error(), "upgrade it") {

@@ -148,6 +148,9 @@ func (t *template) outlineOf(ctx context.Context, r *chat.Request, messages []ch
 					m.Content.Text = mark(false)
 				}
 			}
+			if m.ReasoningContent != "" {
+				m.ReasoningContent = "a" // It may be most of the chat.
+			}
 			m.ToolCalls = slices.Clone(m.ToolCalls)
 			for j := range m.ToolCalls {
 				m.ToolCalls[j].Function.Arguments = `{"a":"` + mark(true) + `"}`

@@ -73,12 +73,15 @@ func (c Cache) IdleTime() time.Duration { return c.Idle.Or(10 * time.Minute) }
 
 // Servers returns each server that the platform must launch, with all its arguments and variables.
 //
-// llama.cpp also gets leave to save its slots in its working folder, which is private, in memory, and ends with it.
+// vLLM also gets its [Model.PromptChunk]. llama.cpp gets leave to save its slots in its working folder, which is private, in memory, and ends with it.
 // A configuration cannot give that option itself, so none can name a disk. If it names no number of slots it gets one,
 // since llama.cpp would make four that share one context, and fail all their answers when that is full. Call Check on m, and not on these.
 func (m *Model) Servers() []*Model {
 	all := m.replicated()
 	for _, server := range all {
+		if chunk := m.PromptChunk(); chunk > 0 && server.Option(chunkOption) == "" {
+			server.Args = append(server.Args, chunkOption, strconv.Itoa(chunk))
+		}
 		if server.Option("--cache-ram", "-cram") == "" {
 			continue // it is not llama.cpp
 		}

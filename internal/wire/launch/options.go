@@ -38,7 +38,7 @@ var servers = map[Kind]struct {
 		requiredEnv: []string{"VLLM_XGRAMMAR_CACHE_MB=0"},
 		valued: `--uds --mm-processor-cache-gb
 			--tokenizer --served-model-name --runner --convert --dtype --quantization,-q --load-format --seed --generation-config --override-generation-config
-			--max-model-len --max-num-seqs --max-num-batched-tokens --max-logprobs --limit-mm-per-prompt --block-size --kv-cache-dtype
+			--max-model-len --max-num-seqs --max-num-batched-tokens --long-prefill-token-threshold --max-logprobs --limit-mm-per-prompt --block-size --kv-cache-dtype
 			--gpu-memory-utilization --kv-cache-memory-bytes --cpu-offload-gb --tensor-parallel-size,-tp --pipeline-parallel-size,-pp --attention-backend
 			--chat-template --chat-template-content-format --default-chat-template-kwargs --tool-call-parser --reasoning-parser --uvicorn-log-level`,
 		switches: `--enable-prefix-caching --no-enable-prefix-caching --enable-auto-tool-choice --enable-prompt-tokens-details --enforce-eager --enable-chunked-prefill --async-scheduling

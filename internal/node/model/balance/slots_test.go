@@ -1,7 +1,6 @@
-package model
+package balance
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -10,14 +9,15 @@ import (
 	"testing"
 )
 
-// playSeat simulates one seat under the blind draw, and returns the share of turns that wait over 250 ms for a slot, and that change server.
+// playSeat simulates one seat whose servers have few slots, as llama.cpp has, under the blind draw, and returns the share of turns that wait over 250 ms for a slot, and that change server.
 // Answers take 4 s on average, and four turns in five are later ones. Reading a moved turn's history stops its new server for 240 ms.
-func playSeat(b *balancer, load float64) (late, moved float64) {
+func playSeat(b *Balancer, load float64) (late, moved float64) {
 	const turns, answer, reading = 100_000, 4.0, 0.24
 	random, spread := rand.New(rand.NewPCG(1, 2)), math.Sqrt(math.Log(1.49))
-	ends := make([][]float64, len(b.open)) // of each server's turns, in order
+	ends := make([][]float64, len(b.servers)) // of each server's turns, in order
+	open := make([][]*Turn, len(ends))
 	var chats [2000]struct {
-		salt   salt
+		name   Chat
 		server int
 	}
 	now := 0.0
@@ -25,15 +25,19 @@ func playSeat(b *balancer, load float64) (late, moved float64) {
 		now += random.ExpFloat64() * answer / load / float64(b.slots*len(ends))
 		for i := range ends {
 			for ; len(ends[i]) > 0 && ends[i][0] <= now; ends[i] = ends[i][1:] {
-				b.leave(i)
+				open[i][0].Leave(Usage{})
+				open[i] = open[i][1:]
 			}
 		}
 		chat := &chats[random.IntN(len(chats))]
-		isNew := !chat.salt.isChat() || random.IntN(5) == 0
+		isNew := chat.name == 0 || random.IntN(5) == 0
 		if isNew {
-			binary.BigEndian.PutUint64(chat.salt[:], random.Uint64())
+			chat.name = Chat(random.Uint64())
 		}
-		i := b.enter(chat.salt, func(int) bool { return true })
+		turn := b.Enter(chat.name, 6000, every)
+		turn.Read()
+		i := turn.Server()
+		open[i] = append(open[i], turn)
 		start := now
 		if ahead := len(ends[i]) - b.slots; ahead >= 0 {
 			start = ends[i][ahead]
@@ -58,16 +62,16 @@ func playSeat(b *balancer, load float64) (late, moved float64) {
 func BenchmarkSeatUse(b *testing.B) {
 	for _, size := range [][2]int{{1, 8}, {1, 22}, {1, 64}, {1, 176}, {8, 8}, {8, 22}, {8, 64}} {
 		servers, slots := size[0], size[1]
-		rules := map[string]int{"chosen": newBalancer(servers, servers*slots).queue}
+		rules := map[string]int{"chosen": New(servers, servers*slots).queue}
 		if servers > 1 {
-			rules["never"], rules["always"], rules["when-full"], rules["behind-a-queue"] = math.MaxInt32, -slots, 0, slots/8
+			rules["never"], rules["when-full"], rules["behind-a-queue"] = math.MaxInt32, 0, slots/8
 		}
 		for _, rule := range slices.Sorted(maps.Keys(rules)) {
 			b.Run(fmt.Sprintf("%dx%d/%s", servers, slots, rule), func(b *testing.B) {
 				for b.Loop() {
 					low, high, moves := 0.1, 1.0, 0.0
 					for range 8 {
-						balancer := newBalancer(servers, servers*slots)
+						balancer := New(servers, servers*slots)
 						balancer.queue = rules[rule]
 						if late, moved := playSeat(balancer, (low+high)/2); late <= 0.01 {
 							low, moves = (low+high)/2, moved
@@ -80,24 +84,5 @@ func BenchmarkSeatUse(b *testing.B) {
 				}
 			})
 		}
-	}
-}
-
-func TestAFloodOfChatsPutsOutOnlyTheOldestHomes(t *testing.T) {
-	b := newBalancer(2, 32)
-	turn := func(chat uint64, usable func(int) bool) int {
-		var owner salt
-		binary.BigEndian.PutUint64(owner[:], chat)
-		server := b.enter(owner, usable)
-		b.leave(server)
-		return server
-	}
-	second, either := func(server int) bool { return server == 1 }, func(int) bool { return true }
-	const flood = 3 * maxHomes
-	for chat := range uint64(flood) {
-		turn(1+chat, second)
-	}
-	if recent, oldest := turn(flood-maxHomes+2, either), turn(1, either); recent != 1 || oldest != 0 || len(b.homes)+len(b.formerHomes) > 2*maxHomes {
-		t.Errorf("a recent chat went to server %d and the oldest to %d, with %d known", recent, oldest, len(b.homes)+len(b.formerHomes))
 	}
 }

@@ -1,0 +1,40 @@
+package launch
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestVLLMGetsAChunkOnlyWhereItCanServeWithOne(t *testing.T) {
+	const llama, gemma = `{"model_type":"llama","max_position_embeddings":131072}`, `{"model_type":"gemma3","text_config":{}}`
+	for _, c := range []struct{ config, args, want string }{
+		{llama, "", "1536"},
+		{llama, "--max-num-batched-tokens 8K", "2048"},
+		{llama, "--max-num-batched-tokens=256", "192"},
+		{llama, "--max-model-len 1.2k", "1200"},
+		{llama, "--max-model-len auto", "1536"},
+		{llama, "--long-prefill-token-threshold 512", "512"},
+		{llama, "--long-prefill-token-threshold 0", "0"},
+		{llama, "--runner pooling", ""},
+		{`{"n_positions":1024}`, "", "1024"},
+		{`{"text_config":{"max_position_embeddings":512}}`, "", "512"},
+		{gemma, "", "1536"},
+		{gemma, "--max-num-batched-tokens 1024", ""},
+		{`{"text_config":{"use_bidirectional_attention":"vision"}}`, "--max-num-batched-tokens 1024", ""},
+		{`{"model_type":"molmo2"}`, "", ""},
+		{`{"model_type":"molmo2"}`, "--language-model-only", "1536"},
+		{`{"vision_n_layers":2}`, "", ""},
+		{llama[:20], "", ""},
+	} {
+		folder := t.TempDir()
+		os.WriteFile(filepath.Join(folder, "config.json"), []byte(c.config), 0o600)
+		m := modelWith(strings.TrimSpace(soundVLLM + " " + c.args))
+		m.Args[1], m.Files = folder, append(m.Files, File{Path: folder})
+		server := m.Servers()[0]
+		if got := server.Option(chunkOption); got != c.want || m.PromptChunk() != sizeOf(got) || strings.Count(strings.Join(server.Args, " "), chunkOption) > 1 {
+			t.Errorf("%s with %q gives the server %q and the node %d, want %q", c.config, c.args, server.Args, m.PromptChunk(), c.want)
+		}
+	}
+}
