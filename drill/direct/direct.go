@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,6 +37,9 @@ func Exchange(ctx context.Context, via http.RoundTripper, url string, header htt
 	req.Header = header
 	header.Set("User-Agent", transport.UserAgent)
 	resp, err := via.RoundTrip(req)
+	if _, replaced := errors.AsType[transport.Replaced](err); replaced && body == nil {
+		resp, err = via.RoundTrip(req) // A phone's transport leaves this to its caller.
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -166,7 +166,7 @@ func (x *request) Failed(err error, unsent bool) {
 
 func (x *request) end(result call.Result) {
 	if !x.dropped {
-		x.run.call.Ended(x.run.now(), x.Request, result, false)
+		x.run.call.Ended(x.run.now(), x.Request, result)
 		x.run.step()
 	}
 }

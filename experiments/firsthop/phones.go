@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -135,6 +136,10 @@ func do(ctx context.Context, t http.RoundTripper, path string, body []byte, ask 
 		req.Header.Set(joint.Field, ask.String())
 	}
 	resp, err := t.RoundTrip(transport.With(req, o))
+	if replaced, ok := errors.AsType[transport.Replaced](err); ok {
+		o.Urgent = o.Urgent && !replaced.ByTCP
+		return do(ctx, t, path, body, ask, o)
+	}
 	if err != nil {
 		return first, err
 	}

@@ -29,6 +29,11 @@ func Broken(err error, unsent bool, wall time.Time) Result {
 	return Result{Fault: new(linkFault(err, unsent, wall)), unspent: unsent}
 }
 
+// Replaced judges a request whose connection proved useless. byTCP says that a TCP connection has taken its place.
+func Replaced(byTCP, unsent bool) Result {
+	return Result{Fault: &question.Fault{Cause: question.Outdated, Replaced: true, ByTCP: byTCP}, unspent: unsent}
+}
+
 // Refusal judges the head of a reply, less any view before its content. It returns nil if the driver should read on.
 // It takes a few bytes of the body at most, and only of a refusal that may explain itself.
 func (r *Request) Refusal(resp *http.Response) *Result {
@@ -105,8 +110,8 @@ func (r *Reply) Broken(err error, wall time.Time) Result {
 	return Result{Fault: new(linkFault(err, false, wall)), stock: r.stock}
 }
 
-// Ended reports the end of a request. repeated says that the transport sent it more than once.
-func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
+// Ended reports the end of a request.
+func (c *Call) Ended(now Time, r *Request, result Result) {
 	d := c.device
 	if result.stock {
 		put(&d.routes.stock, r.Server, now.Wall)
@@ -121,7 +126,6 @@ func (c *Call) Ended(now Time, r *Request, result Result, repeated bool) {
 		if r.Need == question.ViewOnly && result.Fault.Cause == question.Overloaded && !c.machine.Surplus(r.ID, *result.Fault) {
 			r.sharing.refused(now, r, *result.Fault)
 		}
-		result.Fault.Repeated = repeated
 		c.fail(now, r.ID, c.judge(r.Message, result))
 		return
 	}

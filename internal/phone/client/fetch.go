@@ -43,8 +43,6 @@ type fetch struct {
 	heard    func()
 	received func([]seal.Chunk, *call.Offer)
 	offered  *call.Offer // a view that has yet to be passed on
-	// repeated says that the transport has sent the request more than once.
-	repeated atomic.Bool
 }
 
 func (c *Client) newFetch(r *call.Request) *fetch {
@@ -54,6 +52,9 @@ func (c *Client) newFetch(r *call.Request) *fetch {
 func pathFailure(err error) call.Result { return call.Result{Fault: new(call.PathFault(err))} }
 
 func (x *fetch) broken(err error) call.Result {
+	if replaced, ok := errors.AsType[transport.Replaced](err); ok {
+		return call.Replaced(replaced.ByTCP, transport.Unsent(err))
+	}
 	return call.Broken(err, transport.Unsent(err), x.client.now())
 }
 
@@ -120,7 +121,6 @@ func (x *fetch) roundTrip(ctx context.Context, url string, header http.Header, b
 		ReplySize:  x.ReplySize,
 		Priority:   x.Priority,
 		Sent:       placed,
-		Repeated:   func() { x.repeated.Store(true) },
 		Heartbeat:  heartbeat,
 		Dialed:     x.dialed,
 		Arrived:    x.meter.in.add,

@@ -75,7 +75,7 @@ func (r *run) ended(x *fetch, result call.Result) {
 	if x.Need == question.Issuer && result.Fault == nil && x.issuer.Accept(x.issuerHeader, result.Content) != nil {
 		result = pathFailure(errors.New("the issuer's reply is not valid"))
 	}
-	r.with(func(now call.Time) { r.call.Ended(now, x.Request, result, x.repeated.Load()) })
+	r.with(func(now call.Time) { r.call.Ended(now, x.Request, result) })
 }
 
 // elseAfter is how long a cancel waits for its first relay. Over QUIC, one that has just ended says nothing.

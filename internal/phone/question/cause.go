@@ -44,8 +44,8 @@ type Fault struct {
 	Starting bool
 	// Spent says that a gateway may have spent the token before it refused.
 	Spent bool
-	// Repeated says that the transport sent the request twice, and that this is the fault of the second copy.
-	Repeated bool
+	// Replaced says that the request's connection proved useless, and not its server. ByTCP adds that the network is unfit for QUIC.
+	Replaced, ByTCP bool
 	// Expired says that the token's key has ended, which the question's view may not show yet.
 	Expired bool
 	// Superseded says that the question's view has a later key in use than the token's.

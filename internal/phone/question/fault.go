@@ -100,6 +100,10 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		m.withdraw(now, r)
 		return
 	}
+	if fault.Replaced {
+		m.reconnect(r, fault.ByTCP)
+		return
+	}
 	if id != 0 && fault.Cause >= Seat {
 		m.backOff.disprove(Offline, OldView)
 	}
@@ -355,11 +359,11 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 		m.requests.revive(now, Message)
 		return
 	}
-	if fault.Repeated && m.seat.doubled.IsZero() {
+	if r.replaces && m.seat.doubled.IsZero() {
 		m.seat.doubled = now
 	}
 	if waited := now.Sub(m.seat.doubled); fault.Cause == Token && !fault.Expired && waited < doubledTime {
-		// The same holds for a copy that the transport gave up. No reply to that will come, so the question asks until the node has it.
+		// The same holds for a copy whose connection was replaced. No reply to that will come, so the question asks until the node has it.
 		m.backOff.until = now.Add(min(max(waited, slack), nextResume))
 		return
 	}

@@ -134,6 +134,9 @@ func (c *chaos) pass(until time.Time) {
 		c.Heard(c.now, s.ID)
 	case c.chance(5):
 		c.Dialed(c.now, s.ID)
+	case c.chance(20):
+		delete(c.open, s.ID)
+		c.Failed(c.now, c.present(), s.ID, Fault{Cause: Outdated, Replaced: true, ByTCP: s.QUIC && c.chance(2)})
 	case c.chance(2):
 		failures := []string{"offline", "path", "overloaded"}
 		if s.Need != ViewOnly && s.Need != Opinion {

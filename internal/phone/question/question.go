@@ -77,8 +77,9 @@ type seat struct {
 	sealed  bool // there is an envelope that later messages repeat
 	checked bool // its recipient has been verified again since the last message
 	raced   bool // a copy of the message has lost the token to another
-	// doubled is when a refusal first showed that a copy which the transport gave up may have won the token, or zero.
-	doubled time.Time
+	// doubled is when a refusal first showed that a copy whose connection was replaced may have won the token, or zero.
+	doubled  time.Time
+	replaced bool // that has just happened to a message
 	// held says that a chunk of the answer has come. Messages then carry no envelope and need no view.
 	held bool
 

@@ -107,7 +107,7 @@ func (m *Machine) endAttempt() {
 	m.seat.checked = false
 	m.seat.raced = false
 	m.seat.history.missed = false
-	m.seat.doubled = time.Time{}
+	m.seat.doubled, m.seat.replaced = time.Time{}, false
 	if m.token == consumed {
 		m.token = noToken
 	}

@@ -34,9 +34,10 @@ type request struct {
 	// doublings is the number of silences in a row that came before it.
 	doublings int
 	// silence is how long the request of which it is a copy had been silent, or zero. early says that this was under refusal.EarlyFor.
-	silence time.Duration
-	early   bool
-	lastTry bool // it follows a final refusal
+	silence  time.Duration
+	early    bool
+	lastTry  bool // it follows a final refusal
+	replaces bool // it follows a message whose connection was replaced
 
 	sent, heard  time.Time
 	answered     time.Time // when its last chunk came, or zero
@@ -96,7 +97,7 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 		r.size = m.uploadSize(s)
 	}
 	if s.Need == Message {
-		m.seat.checked = false
+		m.seat.checked, m.seat.replaced, r.replaces = false, false, m.seat.replaced
 	}
 	r.silence = rs.silence(now, s.Need)
 	r.early = 0 < r.silence && r.silence < refusal.EarlyFor && s.Need != Issuer && !m.seat.held

@@ -122,7 +122,7 @@ func faultOf(a args) Fault {
 	}
 	return Fault{
 		Cause: cause, Err: errors.New(a[0]), Lasting: cause == Offline || cause == Untrusted || cause == OldView,
-		RetryAfter: a.duration("retry-after"), Reset: a.has("reset"), Spent: a.has("spent"), Repeated: a.has("repeated"), Bundle: []byte("new"),
+		RetryAfter: a.duration("retry-after"), Reset: a.has("reset"), Spent: a.has("spent"), Replaced: a.has("replaced"), ByTCP: a.has("by-tcp"), Bundle: []byte("new"),
 		Starting: a.has("starting"),
 	}
 }

@@ -24,5 +24,19 @@ func (t *transports) fail(r *request) {
 	}
 }
 
+// reconnect has a request whose connection proved useless sent again, at once and to the same server. That is nobody's failure.
+// If TCP has taken over, the silent copies over QUIC are lost too.
+func (m *Machine) reconnect(r *request, byTCP bool) {
+	rs := &m.requests
+	if byTCP {
+		m.drop(func(other *request) bool { return other.need == r.need && !other.overTCP && !other.acknowledged })
+		rs.transports, rs.linkInDoubt = transports{tcp: true, stalled: true}, false
+	}
+	if !rs.alive(r.need) {
+		rs.prefer(r.relay)
+		m.seat.replaced = m.seat.replaced || r.need == Message
+	}
+}
+
 // UsesQUIC reports whether the question's next request to a relay may go over QUIC.
 func (m *Machine) UsesQUIC() bool { return !m.requests.transports.tcp }

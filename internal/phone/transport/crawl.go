@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	policedOneIn = 20
 )
 
+var errCrawl = errors.New("the network throttles UDP")
+
 // crawls reports whether an upload of size bytes is worth starting again over TCP, given the connection's counts
 // at its start and now. That is so if over half of it is still to go, and packets are lost though no queue has built up.
 // A link that is merely slow has a queue, and TCP would gain nothing there.
@@ -28,7 +31,7 @@ func crawls(size int64, start, now quic.ConnectionStats) bool {
 
 // upload is c.request for a request of any size. If TCP takes over, QUIC goes on until that connection is ready.
 func (t *Transport) upload(c *Conn, to target, r *request) (*http.Response, error) {
-	if r.ContentLength <= crawlSize || r.GetBody == nil {
+	if r.ContentLength <= crawlSize {
 		return c.request(r.ctx, r)
 	}
 	watching, answered := context.WithCancel(r.ctx)
@@ -48,7 +51,10 @@ func (t *Transport) upload(c *Conn, to target, r *request) (*http.Response, erro
 		return resp, err
 	}
 	c.retire()
-	return r.exchange(r.ctx, tcp.nextTurn(false))
+	if err == nil {
+		_ = resp.Body.Close() // leaveQUIC has ended it
+	}
+	return nil, tcp.standIn(errCrawl)
 }
 
 // awaitCrawl returns a TCP connection with the caller as its user, once an upload over q crawls.

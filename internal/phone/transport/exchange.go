@@ -112,9 +112,7 @@ func (r *request) exchange(ctx context.Context, ch channel) (*http.Response, err
 	}
 	x := &exchange{request: r, channel: ch, content: content}
 	x.watch(ctx)
-	if r.left.Swap(true) && r.options.Repeated != nil {
-		r.options.Repeated()
-	}
+	r.left.Store(true)
 	// A server may answer a request that it will not read, so a long one is written on the side.
 	if r.small() {
 		x.write()

@@ -16,7 +16,7 @@ import (
 // [http.RoundTripper] may ignore them. The zero value is TLS over TCP, on a kept connection if there is one.
 type Options struct {
 	// QUIC says that the server may be a Blindlot relay. The request then goes over QUIC, unless a TCP connection
-	// is idle. It may arrive twice, so it must be harmless to repeat.
+	// is idle. It may travel as early data, so it must be harmless to repeat.
 	QUIC bool
 	// Urgent is QUIC for a request that a user is waiting for. A new connection then spends a ticket and
 	// some padding to save round trips.
@@ -37,8 +37,6 @@ type Options struct {
 
 	// Sent is called once the request has its place on a connection, ahead of any that is made later.
 	Sent func()
-	// Repeated is called when the request is sent again on another connection. The server may be working on the earlier copy. It must not block.
-	Repeated func()
 	// Heartbeat is called for each sign of life from the server before its response: a handshake, and from a
 	// Blindlot relay an interim response every [timing.RelayHeartbeat], during the upload too. It must not block.
 	Heartbeat func()
@@ -78,6 +76,14 @@ const pushedField = "Blindlot-Pushed"
 
 // Pushed reports whether resp holds a pushed view, which was made without seeing the request.
 func Pushed(resp *http.Response) bool { return resp.Header.Get(pushedField) != "" }
+
+// Replaced is the failure of a request whose connection proved useless: a kept one that its server had closed, or QUIC on a
+// network that drops or throttles UDP. It says nothing against the server, which may be working on the request.
+type Replaced struct {
+	error
+	// ByTCP says that a TCP connection to the server is ready, and that the next copy should keep off QUIC.
+	ByTCP bool
+}
 
 // unsent is a failure before any byte of the request left the device.
 type unsent struct{ error }

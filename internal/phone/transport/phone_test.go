@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -170,6 +171,15 @@ func (p *phone) try(req *http.Request) (r result) {
 		r.body, r.err = io.ReadAll(r.Body)
 	}
 	return r
+}
+
+// ask sends an urgent question, and as a call does, sends it once more if TCP has replaced its connection.
+func (p *phone) ask(r *fronttest.Relay, question []byte) result {
+	got := p.try(post(p.t.Context(), r.URL(outer.Path), bytes.NewReader(question), urgent))
+	if replaced, _ := errors.AsType[Replaced](got.err); replaced.ByTCP {
+		return p.try(post(p.t.Context(), r.URL(outer.Path), bytes.NewReader(question), Options{}))
+	}
+	return got
 }
 
 func (p *phone) start(req *http.Request) <-chan result {

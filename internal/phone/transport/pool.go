@@ -227,15 +227,24 @@ type route struct {
 	turn *turn // over TCP, the request's place on it
 }
 
-// choose picks the connection that answers r soonest.
-func (t *Transport) choose(to target, r *request, fresh bool) route {
+// retire takes the connections that match out of use.
+func (t *Transport) retire(match func(*Conn) bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.conns {
-		if fresh && c.addr == to.addr || r.options.Fresh && c.idle() {
+		if match(c) {
 			c.retire()
 		}
 	}
+}
+
+// choose picks the connection that answers r soonest.
+func (t *Transport) choose(to target, r *request) route {
+	if r.options.Fresh {
+		t.retire(func(c *Conn) bool { return c.addr == to.addr || c.idle() })
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.prune()
 	tcp := t.newest(to.addr, (*Conn).takesTurn)
 	quic := t.newest(to.addr, isQUIC)

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,7 +143,7 @@ func TestTCPTakesOverWhereUDPFails(t *testing.T) {
 				for _, size := range []int{100, 400_000} {
 					question := random(size)
 					p.hangUp(1)
-					p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), urgent)).want(t, question)
+					p.ask(r, question).want(t, question)
 				}
 			})
 		})
@@ -166,25 +165,24 @@ func TestADeadRelayFailsAtOnceAndNothingHasLeft(t *testing.T) {
 	})
 }
 
-func TestTheCallerLearnsThatTCPRepeatsEarlyData(t *testing.T) {
+func TestEarlyDataIsNotRepeatedWhenTCPTakesOver(t *testing.T) {
 	simhost.Run(t, func(t *testing.T) {
 		party := fronttest.NewParty(t)
-		r := party.Start(t)
-		r.Echo(t)
-		repeats := func(o Options) bool {
-			p, question := newPhone(t, party), random(100)
-			p.getTicket(r)
-			p.deaf.Store(true)
-			var repeated atomic.Bool
-			o.Repeated = func() { repeated.Store(true) }
-			p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), o)).want(t, question)
-			return repeated.Load()
+		r, p := party.Start(t), newPhone(t, party)
+		p.getTicket(r)
+		p.deaf.Store(true)
+		got := p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(random(100)), urgent))
+		if replaced, ok := errors.AsType[Replaced](got.err); !ok || !replaced.ByTCP || Unsent(got.err) {
+			t.Fatalf("got %v", got.err)
 		}
-		if repeats(Options{}) {
-			t.Error("a request over TCP alone counts as repeated")
+		<-r.Exchanges
+		dials, question := p.tcpDials.Load(), random(100)
+		done := p.start(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), Options{}))
+		e := <-r.Exchanges
+		e.Send(nil, e.Body, true)
+		if (<-done).want(t, question); p.tcpDials.Load() != dials {
+			t.Error("the caller's copy did not find the TCP connection ready")
 		}
-		// On a starved machine TCP can be ready before any early data has left.
-		eventually(t, func() bool { return repeats(urgent) })
 	})
 }
 
@@ -351,7 +349,7 @@ func TestAnAdmittedPhoneKeepsItsPlaceWhenQUICIsRefused(t *testing.T) {
 		p.try(get(t.Context(), r.URL("/v1/view"), Options{})).want(t, fronttest.View(0))
 		p.tcpHangs.Store(true)
 		question := random(4 * tcpFlight)
-		p.try(post(t.Context(), r.URL(outer.Path), bytes.NewReader(question), urgent)).want(t, question)
+		p.ask(r, question).want(t, question)
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 // recordSize is the most that one TLS record holds. Any socket takes that much without waiting.
 const recordSize = 16 << 10
 
-// A request is one call of RoundTrip, which may try more than one connection.
+// A request is one call of RoundTrip.
 type request struct {
 	*http.Request
 	ctx     context.Context
@@ -38,7 +38,7 @@ var (
 	errRewind   = errors.New("the request's body cannot be sent again")
 )
 
-// openBody returns the body for a try. A request that has left already needs GetBody for that, as with net/http.
+// openBody returns the body for a try. A server that refuses early data gets it again, which needs GetBody.
 func (r *request) openBody() (io.ReadCloser, error) {
 	switch {
 	case r.ContentLength == 0:
@@ -49,12 +49,6 @@ func (r *request) openBody() (io.ReadCloser, error) {
 		return nil, errRewind
 	}
 	return r.GetBody()
-}
-
-// repeatable reports whether the request may be sent again, and can be.
-func (r *request) repeatable() bool {
-	harmless := r.options.Urgent || r.options.QUIC || r.options.Brief || cmp.Or(r.Method, http.MethodGet) == http.MethodGet
-	return harmless && r.ctx.Err() == nil && (r.ContentLength == 0 || r.GetBody != nil)
 }
 
 func (r *request) dialed() {

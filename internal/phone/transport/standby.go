@@ -73,7 +73,16 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 	if result.conn == nil {
 		return nil, cmp.Or(refused, result.err, err, errQUICSilent)
 	}
+	if r.left.Load() {
+		return nil, result.conn.standIn(errQUICSilent)
+	}
 	return r.exchange(r.ctx, result.conn.nextTurn(r.options.Brief))
+}
+
+// standIn leaves a TCP connection idle for the next copy of a request that has left over QUIC, and returns that request's error.
+func (c *Conn) standIn(cause error) error {
+	_ = c.park() // the next copy finds out
+	return Replaced{cause, true}
 }
 
 // A standbyResult holds a TCP connection with the caller as its user, or the reason for none, which is nil if none was needed.

@@ -156,7 +156,7 @@ func TestEachPieceOfABodyLeavesAtOnceAndHeartbeatsComeMeanwhile(t *testing.T) {
 	})
 }
 
-func TestOnlyAHarmlessRequestIsRepeatedWhenAKeptConnectionHasDied(t *testing.T) {
+func TestTheCallerAloneRepeatsARequestWhoseKeptConnectionHasDied(t *testing.T) {
 	simhost.Run(t, func(t *testing.T) {
 		var drop atomic.Bool
 		_, p, u := stock(t, nil, func(w http.ResponseWriter, r *http.Request) {
@@ -169,8 +169,13 @@ func TestOnlyAHarmlessRequestIsRepeatedWhenAKeptConnectionHasDied(t *testing.T) 
 			p.try(get(t.Context(), u, Options{})).want(t, nil)
 			drop.Store(true)
 			got := p.try(post(t.Context(), u, strings.NewReader("once"), Options{Brief: brief}))
-			if repeated := string(got.body) == "once"; repeated != brief || Unsent(got.err) {
+			if replaced, ok := errors.AsType[Replaced](got.err); !ok || replaced.ByTCP || Unsent(got.err) {
 				t.Errorf("brief %v: %q, %v", brief, got.body, got.err)
+			}
+			drop.Store(true)
+			got = p.try(post(t.Context(), u, strings.NewReader("again"), Options{Brief: brief}))
+			if _, replaced := errors.AsType[Replaced](got.err); replaced || got.err == nil {
+				t.Errorf("a new connection that died: %q, %v", got.body, got.err)
 			}
 		}
 	})

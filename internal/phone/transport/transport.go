@@ -2,9 +2,9 @@
 //
 // A request to a Blindlot relay goes over QUIC, and any other over TLS on TCP. With a ticket from an earlier connection,
 // QUIC carries an urgent request in the first flight. A TCP connection is dialled beside each new QUIC one, and takes
-// over if that stays silent, so a network that blocks UDP costs half a round trip. It also takes over an upload that crawls.
+// over if that stays silent, so a network that blocks UDP costs little. It also takes over an upload that crawls.
 //
-// The package chooses no server, and sends a request again only when the connection that it chose proves useless.
+// The package chooses no server, and repeats no request. If one has left on a connection that proves useless, it fails as [Replaced].
 // It keeps tickets in memory, uses each once, and forgets them when the network changes.
 package transport
 
@@ -164,7 +164,7 @@ func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	return nil, err
 }
 
-// carry sends r on the best connection. If that is a kept one which the server has closed, it tries a new one.
+// carry sends r on the best connection.
 func (t *Transport) carry(r *request) (*http.Response, error) {
 	to, err := t.targetOf(r.Request)
 	if err != nil {
@@ -177,13 +177,13 @@ func (t *Transport) carry(r *request) (*http.Response, error) {
 		return nil, errNoLength
 	}
 	to.priority = r.options.Priority
-	for fresh := r.options.Fresh; ; fresh = true {
-		route := t.choose(to, r, fresh)
-		resp, err := t.follow(route, to, r)
-		if _, silent := errors.AsType[unanswered](err); !silent || !route.kept || !r.repeatable() {
-			return resp, err
-		}
+	route := t.choose(to, r)
+	resp, err := t.follow(route, to, r)
+	if _, silent := errors.AsType[unanswered](err); silent && route.kept && r.ctx.Err() == nil {
+		t.retire(func(c *Conn) bool { return c.addr == to.addr }) // The server may have closed them all.
+		return nil, Replaced{error: err}
 	}
+	return resp, err
 }
 
 func (t *Transport) follow(route route, to target, r *request) (*http.Response, error) {
