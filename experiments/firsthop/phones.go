@@ -158,7 +158,7 @@ func do(ctx context.Context, t http.RoundTripper, path string, body []byte, ask 
 
 // fetch gets the view and the bundle.
 func (q question) fetch(ctx context.Context, t http.RoundTripper) error {
-	o := transport.Options{Urgent: !q.prepared, Brief: true, AcceptPush: !*noPush}
+	o := transport.Options{Urgent: !q.prepared, AcceptPush: !*noPush}
 	if q.cold || *separate {
 		if _, err := do(ctx, t, "/v1/view?size=1&root=1", nil, nil, o); err != nil {
 			return err

@@ -29,7 +29,7 @@ type Request struct {
 	Root   *trustroot.Root // which names the server's TLS authorities
 	// Stock says that the server is a relay that only forwards.
 	Stock bool
-	// Ack asks for a sign of life as soon as the server has the request. The others are as in transport.Options.
+	// Ack asks for a sign of life as soon as the server has the request. Brief says that it answers at once. The others are as in transport.Options.
 	Ack, QUIC, Urgent, Fresh, Brief, AcceptPush bool
 	ReplySize                                   int
 	// Priority is that of a new connection, and ViewPriority goes into refusal.PriorityField unless it is Unstated.

@@ -116,7 +116,6 @@ func (x *fetch) roundTrip(ctx context.Context, url string, header http.Header, b
 		QUIC:       x.QUIC,
 		Urgent:     x.Urgent,
 		Fresh:      x.Fresh,
-		Brief:      x.Brief,
 		AcceptPush: x.AcceptPush,
 		ReplySize:  x.ReplySize,
 		Priority:   x.Priority,

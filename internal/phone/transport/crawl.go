@@ -71,7 +71,7 @@ func (t *Transport) awaitCrawl(ctx context.Context, q *quicConn, to target, size
 		}
 	}
 	c := t.addBeside(q, to)
-	if t.openTCP(ctx, c, to, func() {}) != nil {
+	if t.openTCP(ctx, c, to, nil, func() {}) != nil {
 		return nil
 	}
 	return c

@@ -19,7 +19,7 @@ var (
 	errUpgraded   = errors.New("the server switched protocols")
 )
 
-// A channel carries one request and its response. It is a turn on a TCP connection, or a QUIC stream.
+// A channel carries one request and its response. It is a QUIC stream.
 type channel interface {
 	io.Writer
 	// endRequest says that nothing more will be written.

@@ -23,9 +23,6 @@ type Options struct {
 	Urgent bool
 	// Fresh asks for a new connection, because the kept ones are in doubt. All idle ones are closed.
 	Fresh bool
-	// Brief says that the server answers at once, as it does for a view or a bundle, and that the caller reads the
-	// answer at once. Another request may then follow this one on its TCP connection without waiting.
-	Brief bool
 	// AcceptPush lets the view that a relay pushes during a handshake answer this urgent request for a view, a round trip
 	// sooner. That view has no consistency proof. See [Pushed].
 	AcceptPush bool

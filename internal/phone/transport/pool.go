@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
@@ -36,14 +37,14 @@ type Conn struct {
 	closed    bool
 }
 
-// Addr returns the server's host and port.
-func (c *Conn) Addr() string { return c.addr }
-
-// Socket returns what [Config.Dial] returned.
-func (c *Conn) Socket() net.Conn {
+// localAddr returns the IP address of c's socket, or the zero one if it has none.
+func (c *Conn) localAddr() netip.Addr {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.socket
+	if addr, ok := c.socket.LocalAddr().(interface{ AddrPort() netip.AddrPort }); ok {
+		return addr.AddrPort().Addr().Unmap()
+	}
+	return netip.Addr{}
 }
 
 // setSocket gives c its socket. If c has been closed meanwhile, it closes that too and fails.
@@ -223,8 +224,7 @@ func isQUIC(c *Conn) bool { return c.quic != nil }
 // A route is the connection that a request will use. The request counts as one of its users.
 type route struct {
 	conn *Conn
-	kept bool  // it was not made for this request
-	turn *turn // over TCP, the request's place on it
+	kept bool // it was not made for this request
 }
 
 // retire takes the connections that match out of use.
@@ -245,8 +245,7 @@ func (t *Transport) choose(to target, r *request) route {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.prune()
-	tcp := t.newest(to.addr, (*Conn).takesTurn)
+	tcp := t.idleTCP(to.addr)
 	quic := t.newest(to.addr, isQUIC)
 	mayQUIC := (r.options.Urgent || r.options.QUIC) && to.proxy == nil && !t.config.TCPOnly
 	quicIsSooner := tcp == nil || r.options.Urgent && r.ContentLength > tcpFlight && (quic != nil || t.ticketFor(to.host) >= 0)
@@ -258,18 +257,16 @@ func (t *Transport) choose(to target, r *request) route {
 		return route{conn: t.startQUIC(to, r)}
 	case tcp != nil:
 		tcp.join()
-		return route{conn: tcp, kept: true, turn: tcp.nextTurn(r.options.Brief)}
+		return route{conn: tcp, kept: true}
 	}
-	tcp = t.add(to.addr, new(tcpConn), nil)
-	return route{conn: tcp, turn: tcp.nextTurn(r.options.Brief)}
+	return route{conn: t.add(to.addr, new(tcpConn), nil)}
 }
 
 // Connected reports whether a connection to u's server could take an urgent request now.
 func (t *Transport) Connected(u *url.URL) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.prune()
-	return t.newest(addrOf(u), func(c *Conn) bool { return c.takesTurn() || isQUIC(c) && c.quic.isConfirmed() }) != nil
+	return t.idleTCP(addrOf(u)) != nil || t.newest(addrOf(u), func(c *Conn) bool { return isQUIC(c) && c.quic.isConfirmed() }) != nil
 }
 
 // NetworkChanged forgets all that belongs to the network that the device was on: its tickets and its idle

@@ -74,23 +74,25 @@ func (r *request) small() bool {
 	return r.ContentLength == 0 || r.GetBody != nil && r.ContentLength < recordSize
 }
 
-const expectAck = "100-continue"
-
 // AskAck has a request's server give a sign of life as soon as it has the head, for [Options.Heartbeat].
 // The body does not wait for that.
-func AskAck(header http.Header) { header.Set("Expect", expectAck) }
+func AskAck(header http.Header) { header.Set("Expect", "100-continue") }
 
-// ownFields are written by head, whatever the request's header says.
-var ownFields = map[string]bool{"Host": true, "User-Agent": true, "Content-Length": true, "Transfer-Encoding": true, "Expect": true}
-
-// head encodes the request's line and fields. Request.Write would hold back the end of a body that pauses.
-func (r *request) head(out *bytes.Buffer) {
-	out.WriteString(cmp.Or(r.Method, http.MethodGet) + " " + r.URL.RequestURI() + " HTTP/1.1\r\nHost: " + r.URL.Host)
-	out.WriteString("\r\nUser-Agent: " + UserAgent + "\r\n")
-	_ = r.Header.WriteSubset(out, ownFields) // a Buffer takes everything
-	if r.Header.Get("Expect") == expectAck && !r.handshakes.Load() {
-		out.WriteString("Expect: " + expectAck + "\r\n")
+// fields returns those that the request has on its present connection.
+func (r *request) fields() http.Header {
+	fields := http.Header{"User-Agent": {UserAgent}}
+	for name, values := range r.Header {
+		if name != "User-Agent" && (name != "Expect" || !r.handshakes.Load()) {
+			fields[name] = values
+		}
 	}
+	return fields
+}
+
+// head encodes the request's line and fields for QUIC. Request.Write would send them in a packet of their own.
+func (r *request) head(out *bytes.Buffer) {
+	out.WriteString(cmp.Or(r.Method, http.MethodGet) + " " + r.URL.RequestURI() + " HTTP/1.1\r\nHost: " + r.URL.Host + "\r\n")
+	_ = r.fields().Write(out) // a Buffer takes everything
 	if r.ContentLength > 0 || r.Method == http.MethodPost {
 		out.WriteString("Content-Length: " + strconv.FormatInt(r.ContentLength, 10) + "\r\n")
 	}

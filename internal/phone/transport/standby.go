@@ -54,7 +54,7 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 	if q.isConfirmed() || r.ctx.Err() != nil && err != nil {
 		cancel()
 		if result := <-standby; result.conn != nil {
-			_ = result.conn.park() // a later request finds out
+			result.conn.leave()
 		}
 		if !q.isConfirmed() {
 			c.retire() // no later request should wait for it
@@ -76,12 +76,12 @@ func (t *Transport) overQUIC(route route, to target, r *request) (*http.Response
 	if r.left.Load() {
 		return nil, result.conn.standIn(errQUICSilent)
 	}
-	return r.exchange(r.ctx, result.conn.nextTurn(r.options.Brief))
+	return result.conn.overTCP(r)
 }
 
 // standIn leaves a TCP connection idle for the next copy of a request that has left over QUIC, and returns that request's error.
 func (c *Conn) standIn(cause error) error {
-	_ = c.park() // the next copy finds out
+	c.leave()
 	return Replaced{cause, true}
 }
 
@@ -118,7 +118,7 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 		return standbyResult{} // TCP would only cost the relay more
 	}
 	began := time.Now()
-	socket, err := t.dialTCP(ctx, to)
+	socket, err := t.config.Dial(ctx, "tcp", to.addr)
 	grace := max(time.Since(began)/2, minGrace)
 	more := lossGraces * grace
 	if udp == udpUntried && err == nil {
@@ -134,9 +134,8 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 		q.giveUp()
 		return standbyResult{err: err}
 	}
-	r.dialed()
 	c := t.addBeside(q, to)
-	if err := t.secure(ctx, c, to, socket); err != nil {
+	if err := t.openTCP(ctx, c, to, socket, r.dialed); err != nil {
 		if ctx.Err() == nil && !isDone(q.heard) {
 			q.giveUp()
 		}

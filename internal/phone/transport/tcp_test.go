@@ -80,7 +80,7 @@ func TestAProxyCarriesEverythingOverTCP(t *testing.T) {
 		via, _ := url.Parse(proxy.URL)
 		p.config.Proxy = http.ProxyURL(via)
 		view := get(t.Context(), r.URL("/v1/view?size=3"), Options{Urgent: true, AcceptPush: true})
-		if got := p.try(view); !Unsent(got.err) || !strings.Contains(got.err.Error(), "407") {
+		if got := p.try(view); !Unsent(got.err) || !strings.Contains(got.err.Error(), "Proxy Authentication Required") {
 			t.Errorf("with no password: %v", got.err)
 		}
 		via.User = url.UserPassword("a", "b")
@@ -91,39 +91,18 @@ func TestAProxyCarriesEverythingOverTCP(t *testing.T) {
 	})
 }
 
-func TestABodyFollowsABriefRequestOnItsConnection(t *testing.T) {
+// A question's upload starts beside the request for its bundle, and neither waits for the other.
+func TestABodyTakesAConnectionOfItsOwnBesideAnOpenRequest(t *testing.T) {
 	simhost.Run(t, func(t *testing.T) {
 		party := fronttest.NewParty(t)
 		r, p := party.Start(t), newPhone(t, party)
 		p.Connect(t.Context(), r.URL(""))
 		eventually(t, func() bool { return p.tickets() == 1 })
-		for _, cancelled := range []bool{false, true} {
-			brief := p.start(post(t.Context(), r.URL(outer.Path), strings.NewReader("bundle"), Options{Urgent: true, Brief: true}))
-			bundle := <-r.Exchanges
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			body, tail := io.Pipe()
-			question := p.start(sized(post(ctx, r.URL(outer.Path), body, urgent), len("early key")))
-			io.WriteString(tail, "early ")
-			if cancelled {
-				cancel()
-				if got := <-question; !errors.Is(got.err, context.Canceled) {
-					t.Fatal(got.err)
-				}
-			}
-			bundle.Send(nil, bundle.Body, true)
-			(<-brief).want(t, []byte("bundle"))
-			if !cancelled {
-				io.WriteString(tail, "key")
-				tail.Close()
-				e := <-r.Exchanges
-				e.Send(nil, e.Body, true)
-				(<-question).want(t, []byte("early key"))
-			}
-		}
-		if p.tcpDials.Load() != 1 || p.udpDials.Load() != 0 || p.Connected(r.URL("")) {
-			t.Errorf("%d TCP and %d UDP dials", p.tcpDials.Load(), p.udpDials.Load())
-		}
+		brief := p.start(post(t.Context(), r.URL(outer.Path), strings.NewReader("bundle"), urgent))
+		bundle := <-r.Exchanges
+		p.sendsEarly(r, 5000)
+		bundle.Send(nil, bundle.Body, true)
+		(<-brief).want(t, []byte("bundle"))
 	})
 }
 
@@ -165,15 +144,15 @@ func TestTheCallerAloneRepeatsARequestWhoseKeptConnectionHasDied(t *testing.T) {
 			}
 			echo(w, r)
 		})
-		for _, brief := range []bool{true, false} {
+		for range 2 {
 			p.try(get(t.Context(), u, Options{})).want(t, nil)
 			drop.Store(true)
-			got := p.try(post(t.Context(), u, strings.NewReader("once"), Options{Brief: brief}))
+			got := p.try(post(t.Context(), u, strings.NewReader("once"), Options{}))
 			if replaced, ok := errors.AsType[Replaced](got.err); !ok || replaced.ByTCP || Unsent(got.err) {
-				t.Errorf("brief %v: %q, %v", brief, got.body, got.err)
+				t.Errorf("a kept connection that died: %q, %v", got.body, got.err)
 			}
 			drop.Store(true)
-			got = p.try(post(t.Context(), u, strings.NewReader("again"), Options{Brief: brief}))
+			got = p.try(post(t.Context(), u, strings.NewReader("again"), Options{}))
 			if _, replaced := errors.AsType[Replaced](got.err); replaced || got.err == nil {
 				t.Errorf("a new connection that died: %q, %v", got.body, got.err)
 			}
@@ -207,7 +186,10 @@ func (c *closeCounter) Close() error { c.closed.Add(1); return nil }
 
 func TestABodyIsClosedOnceAndItsFaultsAreReported(t *testing.T) {
 	simhost.Run(t, func(t *testing.T) {
-		_, p, u := stock(t, nil, echo)
+		party := fronttest.NewParty(t)
+		r, p := party.Start(t), newPhone(t, party)
+		r.Echo(t)
+		u := r.URL(outer.Path)
 		errDisk := errors.New("disk")
 		for name, c := range map[string]struct {
 			body   io.Reader
@@ -223,7 +205,7 @@ func TestABodyIsClosedOnceAndItsFaultsAreReported(t *testing.T) {
 			"not https": {body: strings.NewReader("abc"), scheme: "http", want: "not an https URL"},
 		} {
 			body := &closeCounter{Reader: c.body}
-			req := post(t.Context(), u, body, Options{})
+			req := post(t.Context(), u, body, urgent)
 			req.ContentLength = c.length
 			if c.scheme != "" {
 				req.URL.Scheme = c.scheme
@@ -320,6 +302,7 @@ func TestBytesAfterAResponseAreNotTakenForTheNext(t *testing.T) {
 		})
 		for range 2 {
 			p.try(get(t.Context(), u, Options{})).want(t, []byte("a"))
+			time.Sleep(time.Millisecond) // the connection comes to rest
 			defer (<-conns).Close()
 		}
 	})

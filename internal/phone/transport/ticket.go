@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -58,8 +57,8 @@ func (t *Transport) takeTicket(host string) *Ticket {
 
 // stillHere returns ticket if the device has the address that it had then. Otherwise the network has changed, though
 // the app has not said so, and every ticket from that address goes.
-func (t *Transport) stillHere(ticket *Ticket, socket net.Conn) *Ticket {
-	if ticket == nil || ticket.from == localAddr(socket) {
+func (t *Transport) stillHere(ticket *Ticket, c *Conn) *Ticket {
+	if ticket == nil || ticket.from == c.localAddr() {
 		return ticket
 	}
 	t.mu.Lock()
@@ -68,21 +67,12 @@ func (t *Transport) stillHere(ticket *Ticket, socket net.Conn) *Ticket {
 	return nil
 }
 
-// localAddr returns a socket's own IP address, or the zero one if it has none.
-func localAddr(socket net.Conn) netip.Addr {
-	if addr, ok := socket.LocalAddr().(interface{ AddrPort() netip.AddrPort }); ok {
-		return addr.AddrPort().Addr().Unmap()
-	}
-	return netip.Addr{}
-}
-
 // A sessions is the [tls.ClientSessionCache] of one connection.
 type sessions struct {
 	conn   *Conn
-	from   netip.Addr
 	offer  *Ticket // nil for a full handshake
 	issuer atomic.Pointer[x509.Certificate]
-	// issued is set by the first ticket, which also shows that the server is a Blindlot relay. Any other is ignored,
+	// issued is set by the first ticket, and any other is ignored,
 	// so that one server cannot push out the tickets of the rest.
 	issued atomic.Bool
 }
@@ -90,7 +80,6 @@ type sessions struct {
 // tlsConfig returns the settings of one connection, which offers a ticket if it is given one, and keeps the next.
 func (s *sessions) tlsConfig(t *Transport, c *Conn, host string, offer *Ticket) *tls.Config {
 	s.conn = c
-	s.from = localAddr(c.Socket())
 	s.offer = offer
 	config := tlsConfig(t.config.Roots)
 	config.ServerName = host
@@ -123,7 +112,7 @@ func (s *sessions) Put(_ string, session *tls.ClientSessionState) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s.conn.owner.Load() == t { // the network may have changed meanwhile
-		t.tickets = append(t.tickets, &Ticket{session: session, issuer: s.issuer.Load(), issued: t.now(), from: s.from})
+		t.tickets = append(t.tickets, &Ticket{session: session, issuer: s.issuer.Load(), issued: t.now(), from: s.conn.localAddr()})
 		t.tickets = slices.Delete(t.tickets, 0, max(len(t.tickets)-maxTickets, 0))
 	}
 }

@@ -194,12 +194,12 @@ func (t *Transport) follow(route route, to target, r *request) (*http.Response, 
 		return t.overQUIC(route, to, r)
 	}
 	if !route.kept {
-		if err := t.openTCP(r.ctx, c, to, r.dialed); err != nil {
+		if err := t.openTCP(r.ctx, c, to, nil, r.dialed); err != nil {
 			return nil, err
 		}
 		r.heartbeat()
 	}
-	return r.exchange(r.ctx, route.turn)
+	return c.overTCP(r)
 }
 
 // Connect opens a TCP connection to u's server for a later request, unless one is idle.
@@ -215,8 +215,6 @@ func (t *Transport) Connect(ctx context.Context, u *url.URL) error {
 	}
 	c := t.add(to.addr, new(tcpConn), nil)
 	t.mu.Unlock()
-	if err := t.openTCP(ctx, c, to, func() {}); err != nil {
-		return err
-	}
-	return c.park()
+	defer c.leave()
+	return t.openTCP(ctx, c, to, nil, func() {})
 }
