@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/phrases"
 )
 
 // A Stream is an answer as it arrives. Every byte read from it is authentic, but the answer is whole only once
@@ -26,7 +27,9 @@ type Stream struct {
 	pieces           *backlog
 	started, stopped chan struct{}
 	outcome          error
-	unread           []byte
+	// unread is what the app gets next, and unexpanded the rest of the piece that it came from.
+	unread, unexpanded []byte
+	phrases            *phrases.Expander // nil unless the answer is a chat's events
 	// waiting is when the app began to wait for more, or nil.
 	waiting atomic.Pointer[time.Time]
 	unwatch func() bool
@@ -89,6 +92,9 @@ func (s *Stream) start() {
 	if a.question.AnyStatus {
 		s.hearing.transcript = chat.NewTranscript(s.ContentType)
 	}
+	if a.question.Chat && s.ContentType == chat.StreamType {
+		s.phrases = new(phrases.Expander)
+	}
 	if a.question.Chat {
 		a.client.askings.Store(a, &s.hearing)
 	}
@@ -97,6 +103,11 @@ func (s *Stream) start() {
 // Read implements io.Reader. Any error but io.EOF is an [*Error].
 func (s *Stream) Read(p []byte) (int, error) {
 	for len(s.unread) == 0 && len(p) > 0 {
+		if piece := s.unexpanded; len(piece) > 0 {
+			s.unread, s.unexpanded = s.phrases.Expand(piece)
+			s.hearing.came(len(s.unread) + len(s.unexpanded) - len(piece))
+			continue
+		}
 		s.waiting.Store(new(time.Now()))
 		piece, ok := s.pieces.take()
 		if !ok {
@@ -106,7 +117,9 @@ func (s *Stream) Read(p []byte) (int, error) {
 			}
 			return 0, io.EOF
 		}
-		s.unread = piece
+		if s.unread = piece; s.phrases != nil {
+			s.unread, s.unexpanded = nil, piece
+		}
 		s.waiting.Store(nil)
 	}
 	n, err := s.hand(p)
