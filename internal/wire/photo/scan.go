@@ -10,12 +10,12 @@ import (
 // A JPEG's scan does not state its length, and makers put their own bytes straight after it. So its end is found
 // by counting its blocks, as in ITU-T T.81, annexes F and G. That takes the codes' lengths, and no pixel.
 
-const huffmanCounts = 16
+const huffmanCounts, shortBits = 16, 10
 
 // A huffman table gives the symbol of each code.
 type huffman struct {
 	counts, symbols []byte // of the codes of each length from 1, and in the order of the codes
-	// short has length<<8 | symbol for each byte that starts with a whole code.
+	// short has length<<8 | symbol for each row of shortBits that starts with a whole code.
 	short []uint16
 }
 
@@ -24,13 +24,13 @@ func (h *huffman) indexed() *huffman {
 	if h == nil || h.short != nil {
 		return h
 	}
-	for length, index := 1, 0; length <= 8; length++ {
+	for length, index := 1, 0; length <= shortBits; length++ {
 		for range h.counts[length-1] {
-			h.short = append(h.short, slices.Repeat([]uint16{uint16(length)<<8 | uint16(h.symbols[index])}, min(256>>length, 256-len(h.short)))...)
+			h.short = append(h.short, slices.Repeat([]uint16{uint16(length)<<8 | uint16(h.symbols[index])}, min(1<<(shortBits-length), 1<<shortBits-len(h.short)))...)
 			index++
 		}
 	}
-	h.short = append(h.short, make([]uint16, 256-len(h.short))...)
+	h.short = append(h.short, make([]uint16, 1<<shortBits-len(h.short))...)
 	return h
 }
 
@@ -71,7 +71,7 @@ func (s *scan) peek() int {
 // symbol returns the two halves of the next symbol: a run of zeros, and the size in bits of the value that follows.
 func (s *scan) symbol(h *huffman) (run, size int) {
 	next := s.peek()
-	if entry := int(h.short[next>>8]); entry != 0 {
+	if entry := int(h.short[next>>(16-shortBits)]); entry != 0 {
 		s.at += entry >> 8
 		return entry >> 4 & 15, entry & 15
 	}
@@ -105,6 +105,9 @@ func (s *scan) block(c *component, index int) {
 // coefficients passes over those of a block from number k on. A scan that refines has one more bit for each that is not zero.
 func (s *scan) coefficients(h *huffman, k int, nonzero *uint64) {
 	for ; k <= s.last && s.skipped == 0; k++ {
+		if s.kind != markerProgressive {
+			k = s.usualCoefficients(h, k)
+		}
 		run, size := s.symbol(h)
 		if size == 0 && run < 15 {
 			if s.skipped = 1; s.kind == markerProgressive {
@@ -125,6 +128,25 @@ func (s *scan) coefficients(h *huffman, k int, nonzero *uint64) {
 		s.at += bits.OnesCount64(*nonzero & band(k, s.last))
 	}
 	s.skipped = max(s.skipped-1, 0)
+}
+
+// usualCoefficients passes over those with short codes, which are most of a sequential scan, and returns the next number. It leaves the last one.
+func (s *scan) usualCoefficients(h *huffman, k int) int {
+	for short := (*[1 << shortBits]uint16)(h.short); s.at>>3+8 <= len(s.data); {
+		// The word has at least 57 bits of the data, so it has a whole short code after 47.
+		word, used := binary.BigEndian.Uint64(s.data[s.at>>3:])<<(s.at&7), 0
+		for used <= 57-shortBits {
+			entry := int(short[word>>(64-shortBits)])
+			next, length := k+entry>>4&15+1, entry>>8+entry&15
+			if entry&15 == 0 || next > s.last {
+				s.at += used
+				return k
+			}
+			k, word, used = next, word<<(length&63), used+length
+		}
+		s.at += used
+	}
+	return k
 }
 
 // band has a bit for each coefficient from first to last.
