@@ -6,7 +6,7 @@
 It builds the checkout, starts a local fleet whose one node fronts the mock of vLLM, plays phones, and prints its figures last.
 A case is a name from CASES, or NAME:PHONES. It needs Linux, Go and bubblewrap. As root, with nft, it runs in a network namespace of its own
 and also counts bytes on the wire, IP headers included, unless a case installs packages. CPU is each process's own clock, less what the idle fleet takes.
-BIN names servers that are built already, such as an earlier release's, and PHONE the commit whose client the phones use.
+BIN names servers that are built already, such as an earlier release's, and PHONE the commit or checkout whose client the phones use.
 PERF names a folder for profiles, and NODE_CORES and OTHER_CORES where to pin them.
 MOCK, in JSON, sets the fields of a mockvllm.Server, and NODE_CONFIG adds to the node's configuration. It fails if any answer does.
 """
@@ -54,6 +54,10 @@ def children(pid):
     return direct + [g for c in direct for g in children(c)]
 
 
+def switches(pids):
+    return sum(int(re.search(r"\nvoluntary_ctxt_switches:\s*(\d+)", open(f).read())[1]) for pid in pids for f in glob.glob("/proc/%d/task/*/status" % pid))
+
+
 def pin(pid, cores):
     if cores:
         sh("taskset", "-apc", cores, str(pid))
@@ -70,7 +74,7 @@ try:
     tree = "."
     if "PHONE" in os.environ:
         tree = work + "/phone"
-        sh("sh", "-c", 'mkdir "$1" && git archive "$2" | tar -xC "$1" && cp -r --parents "$3" "$4" "$1"', "-", tree, os.environ["PHONE"], MOCK, PHONES)
+        sh("sh", "-c", 'mkdir "$1" && if [ -d "$2" ]; then tar -cC "$2" .; else git archive "$2"; fi | tar -xC "$1" && cp -r --parents "$3" "$4" "$1"', "-", tree, os.environ["PHONE"], MOCK, PHONES)
     sh("go", "build", "-trimpath", "-buildvcs=false", "-o", work + "/load", ".", cwd=tree + "/" + PHONES)
     asked = {case.partition(":")[0] for case in sys.argv[1:]}
     stamp = ["DIST=" + work + "/dist", "VERSION=0.0.0", "COMMIT=bench", "SOURCE_DATE_EPOCH=1800000000"]
@@ -169,10 +173,11 @@ try:
         name, _, phones = case.partition(":")
         phones, flags = int(phones or CASES[name][0]), CASES[name][1].replace("SOCKET", sock).split()
         perf = os.environ.get("PERF")
-        askers, timed = start_phones(name, phones, flags + (["-profile", "%s/phone-%s.pprof" % (perf, name)] if perf else []))
+        askers, timed = start_phones(name, phones, flags + (["-profile", "%s/phone-%s.pprof" % (perf, name)] if perf and name not in APPS else []))
         assert all(p.stdout.readline() == "start\n" for p in askers)
         timed = [pid for p in timed for pid in [p.pid] + children(p.pid)]
-        recorder = perf and subprocess.Popen(["perf", "record", "-q", "-g", "-F", "499", "-e", "cpu-clock", "-p", str(roles["node"][0]), "-o", "%s/node-%s.perf" % (perf, name)])
+        recorder = perf and subprocess.Popen(["perf", "record", "-q", "-g", "-F", "499", "-e", "cpu-clock", "-p", ",".join(map(str, timed if name in APPS else roles["node"])), "-o", "%s/%s.perf" % (perf, name)])
+        wakes = -switches(timed)
         before = sample(timed)
         for p in askers:
             print(file=p.stdin, flush=True)
@@ -184,7 +189,7 @@ try:
         results = [json.loads(p.stdout.readline()) for p in askers]
         row = {"first_p50_ms": 0, "first_p99_ms": 0, **results[0], "failures": {k: v for r in results for k, v in r["failures"].items()}}
         row.update({key: sum(r.get(key, 0) for r in results) for key in ("answers", "app_bytes")})
-        took = since(before, timed)
+        took, row["phone_wakes"] = since(before, timed), (wakes + switches(timed)) / phones
         for p in askers:
             p.stdin.close()
             p.wait()
