@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -121,5 +122,26 @@ func TestAJoinedEventCountsNoTokenAfterAStop(t *testing.T) {
 	}
 	if newJoiner(&chat.Request{Logprobs: true}) != nil {
 		t.Error("equal tokens would lose their log probabilities")
+	}
+}
+
+func TestTheEventsOfARealLlamaCppAreJoined(t *testing.T) {
+	weights, _ := tinymodel.Write(t)
+	e := llama(t, "--grammar", `root ::= [a-z]{900}`, "--model", weights)
+	for path, request := range map[string]string{
+		chat.Path:     chatOf("q", `"stream":true,"max_tokens":40`),
+		"/completion": `{"prompt":"q","stream":true,"n_predict":40,"timings_per_token":true}`,
+	} {
+		c, err := e.server.call(t.Context(), path, []byte(request))
+		if err != nil {
+			t.Fatal(err)
+		}
+		stream, err := c.readAll()
+		c.end()
+		want, _, single, _ := parseStream(string(stream), nil)
+		got, _, events, _ := parseStream(string(stream), newJoiner(new(chat.Request)))
+		if err != nil || !reflect.DeepEqual(got, want) || single < 40 || events > 3 {
+			t.Errorf("%s: %d events became %d (%v): %.2000s", path, single, events, err, stream)
+		}
 	}
 }

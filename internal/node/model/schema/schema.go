@@ -109,7 +109,7 @@ func (d *document) read(in *jsontext.Decoder) (any, error) {
 	case 'n':
 		return nil, nil
 	}
-	var items []any
+	items := make([]any, 0, 6)
 	for in.PeekKind() != '}' && in.PeekKind() != ']' {
 		item, err := d.read(in)
 		if err != nil {
@@ -120,12 +120,12 @@ func (d *document) read(in *jsontext.Decoder) (any, error) {
 	if _, err := in.ReadToken(); err != nil || kind == '[' {
 		return items, err
 	}
-	fields := object{}
+	fields, names := make(object, len(items)/2), make([]string, 0, len(items)/2)
 	for pair := range slices.Chunk(items, 2) {
 		name, _ := pair[0].(string)
-		d.keys[identity(fields)] = append(d.keys[identity(fields)], name)
-		fields[name] = pair[1]
+		names, fields[name] = append(names, name), pair[1]
 	}
+	d.keys[identity(fields)] = names
 	if ref, ok := fields["$ref"].(string); ok {
 		d.refs = append(d.refs, ref)
 	}
