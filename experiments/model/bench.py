@@ -30,6 +30,7 @@ CASES = {  # phones, the load's flags
     "pause": (400, "-tokens 800"),  # every phone freezes for 4 s, as the answers begin to end
     "seat": (2000, "-tokens 1000 -ramp 10s -share 10"),
     "seat-pause": (2000, "-tokens 1000 -ramp 10s -share 10"),
+    "llama": (4, "-tokens 800 -ramp 1s -trained"),  # on the real llama.cpp and SmolLM2, which make model fetches. It must be the only case
     "direct": (100, "-tokens 100 -ramp 1s -direct SOCKET"),
 }
 # In these each phone is a process of its own, which has bought its tokens before it is timed. Python and npm install OpenAI's SDK.
@@ -94,13 +95,17 @@ try:
     def measured(path):
         return {"path": path, "sha256": re.search("[0-9a-f]{64}", sh(bin + "/blindlot", "release", "digest", path))[0]}
 
-    json.dump({"slots": 4000, "model": {
+    if "llama" in asked:
+        server, weights = os.path.realpath(shutil.which("llama-server")), os.path.realpath(glob.glob(".tools/models/SmolLM2*.gguf")[0])
+        llama = {"slots": 8, "model": {"server": measured(server), "files": [measured(os.path.dirname(os.path.dirname(server))), measured(weights)], "args": ["--model", weights]
+                 + "--host {socket} --cache-ram 0 --slot-prompt-similarity 0 --parallel 8 --ctx-size 16384 --threads 2".split()}}
+    json.dump(llama if "llama" in asked else {"slots": 4000, "model": {
         "server": measured(work + "/mock"), "files": [measured(work + "/model")], "env": ["VLLM_XGRAMMAR_CACHE_MB=0"], "max_tokens": 16000,
         "args": ["serve", work + "/model"] + "--uds {socket} --mm-processor-cache-gb 0 --enable-prompt-tokens-details --max-num-seqs 4096".split(),
     }, **json.loads(os.environ.get("NODE_CONFIG", "{}"))}, open(work + "/node.json", "w"))
     up = subprocess.Popen([bin + "/blindlot", "up", "--dir", work + "/fleet", "--nodes", "1", "--node-config", work + "/node.json"], stdout=subprocess.PIPE, text=True)
     assert up.stdout.readline().startswith("ready"), "the fleet did not start"
-    roles = {}
+    roles, sock = {}, ""
     for p in json.load(open(work + "/fleet/processes.json")):
         if p["role"] != "node":
             roles.setdefault(p["role"] if p["role"] in ("relay", "gateway", "platform") else "rest", []).append(p["pid"])
@@ -128,10 +133,11 @@ try:
     def sample(phone=()):
         now = {role: sum(map(cpu, pids)) for role, pids in roles.items()}
         now["phone"], now["time"] = sum(map(cpu, phone)), time.time()
-        with socket.socket(socket.AF_UNIX) as s:
-            s.connect(sock)
-            s.sendall(b"GET /counts HTTP/1.0\r\n\r\n")
-            counts = json.loads(s.makefile().read().splitlines()[-1])
+        if sock:
+            with socket.socket(socket.AF_UNIX) as s:
+                s.connect(sock)
+                s.sendall(b"GET /counts HTTP/1.0\r\n\r\n")
+                counts = json.loads(s.makefile().read().splitlines()[-1])
             now.update(probes=counts["probes"], direct=counts["bytes"])
         for c in json.loads(sh("nft", "-j", "list", "counters"))["nftables"] if wire else []:
             if "counter" in c:

@@ -40,6 +40,7 @@ var (
 	later   = flag.Bool("later", false, "the node has seen all but the last 300 bytes")
 	tools   = flag.Bool("tools", false, "offer 20 strict tools, of which the model calls one")
 	schema  = flag.Bool("schema", false, "ask for JSON by a schema")
+	trained = flag.Bool("trained", false, "the model is SmolLM2: keep it from ending, and take any words")
 	profile = flag.String("profile", "", "write a CPU profile of the measured part")
 )
 
@@ -67,7 +68,7 @@ func object(name string) any {
 		"others": map[string]any{"type": "array", "items": field("string")}}}
 }
 
-func body(messages []message) []byte {
+func body(messages []message, tokens int) []byte {
 	r := map[string]any{"model": "any", "stream": true, "messages": messages, "stream_options": map[string]any{"include_usage": true}}
 	if *tools {
 		var list []any
@@ -76,6 +77,9 @@ func body(messages []message) []byte {
 			list = append(list, map[string]any{"type": "function", "function": map[string]any{"name": name, "description": "Notes a medicine.", "strict": true, "parameters": object(name)}})
 		}
 		r["tools"] = list
+	}
+	if *trained {
+		r["max_tokens"], r["logit_bias"] = tokens, map[string]int{"0": -100, "2": -100}
 	}
 	if *schema {
 		r["response_format"] = map[string]any{"type": "json_schema", "json_schema": map[string]any{"name": "note", "strict": true, "schema": object("it")}}
@@ -101,7 +105,7 @@ type result struct {
 
 // ask reads the stream with no JSON parser, so that the process's CPU is the client library's. An empty want takes any answer.
 func ask(t http.RoundTripper, chat string, body []byte, want string) (r result) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(*tokens)*40*time.Millisecond+time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(*tokens)*200*time.Millisecond+time.Minute)
 	defer cancel()
 	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/v1/chat/completions", bytes.NewReader(body))
 	req.Header.Set("Content-Type", "application/json")
@@ -175,26 +179,28 @@ func main() {
 	}
 	each(time.Duration(*phones)*8*time.Millisecond, func(i int) {
 		name, short, order := fmt.Sprint(i), mockvllm.Order{Tokens: 2}, mockvllm.Order{Tokens: *tokens, Seed: rand.Uint64()}
-		wants[i] = said(order)
+		if !*trained {
+			wants[i] = said(order)
+		}
 		messages := []message{{"system", text(500)}}
 		if *later { // in turns of 5 KB
 			for size := 500; size+5300 < *prompt; size += 5000 {
 				messages = append(messages, message{"user", text(1000)}, message{"assistant", text(4000)})
 			}
 			messages = append(messages, message{"user", text(max(*prompt-800, 0)%5000) + short.String()})
-			results[i] = ask(transports[i], name, body(messages), "")
+			results[i] = ask(transports[i], name, body(messages, 2), "")
 			messages = append(messages, message{"assistant", short.Text()}, message{"user", text(300) + order.String()})
 		} else {
-			results[i] = ask(transports[i], "first "+name, body([]message{{"user", text(100) + short.String()}}), "")
+			results[i] = ask(transports[i], "first "+name, body([]message{{"user", text(100) + short.String()}}, 2), "")
 			messages = append(messages, message{"user", text(*prompt-500) + order.String()})
 		}
-		if bodies[i] = body(messages); results[i].err != nil {
+		if bodies[i] = body(messages, *tokens); results[i].err != nil {
 			fmt.Fprintln(os.Stderr, "before the measured turn:", results[i].err)
 		}
 	})
 	if *settle > 0 {
 		each(0, func(i int) {
-			must(ask(transports[i], "second", body([]message{{"user", mockvllm.Order{Tokens: 2}.String()}}), "").err)
+			must(ask(transports[i], "second", body([]message{{"user", mockvllm.Order{Tokens: 2}.String()}}, 2), "").err)
 		})
 	}
 	time.Sleep(time.Second + *settle)
