@@ -124,6 +124,9 @@ func TestLlamaKeepsMoreChatsThanSlotsAndAnswersAlike(t *testing.T) {
 		"plain": {"--model", plain}, "windowed": {"--model", windowed}, "no checkpoints": {"--model", windowed, "--ctx-checkpoints", "0"},
 	} {
 		e := llama(t, args...)
+		if clears := e.slots.saved.checkpoints; clears != (name == "windowed") {
+			t.Errorf("%s: the model reads a token before each restore: %t", name, clears)
+		}
 		type asked struct {
 			texts []string
 			got   turn

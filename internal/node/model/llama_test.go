@@ -67,7 +67,7 @@ func startLlama(t *testing.T, cache launch.Cache, args ...string) (_ *Engine, ho
 	}()
 	t.Cleanup(func() { server.Process.Kill() })
 	// With "--reasoning-format none", which only a development fleet takes, the server acts as one that does not know a template's marks.
-	e, err := Connect(ctx, launch.Boot{ModelSocket: socket, Development: config.Option("--reasoning-format") == "none"}, config, 0)
+	e, err := Connect(ctx, launch.Boot{ModelSocket: socket, NoCheckpoints: !config.Servers()[0].KeepsCheckpoints(), Development: config.Option("--reasoning-format") == "none"}, config, 0)
 	return e, server.Dir, err
 }
 

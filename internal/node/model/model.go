@@ -55,7 +55,15 @@ func Connect(ctx context.Context, boot launch.Boot, config *launch.Model, slots 
 	if _, err := config.Check(); err != nil && !boot.Development {
 		return nil, err
 	}
-	return connect(ctx, config, slots, dialer(boot.ModelSocket))
+	return connect(ctx, asLaunched(config, boot), slots, dialer(boot.ModelSocket))
+}
+
+// asLaunched adds to a configuration what the platform has added that the node must know.
+func asLaunched(config *launch.Model, boot launch.Boot) *launch.Model {
+	if boot.NoCheckpoints {
+		return config.WithoutCheckpoints()
+	}
+	return config
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)

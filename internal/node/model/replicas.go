@@ -41,7 +41,7 @@ func Start(ctx context.Context, boot launch.Boot, config node.Config) (node.Engi
 		return nil, err
 	}
 	return connectReplicas(ctx, boot.ModelSockets, boot.Late, config.Slots, func(i int) (*Engine, error) {
-		return connect(ctx, model, balance.SlotsEach(len(model.Replicas), config.Slots), dialer(boot.ModelSockets[i]))
+		return connect(ctx, asLaunched(model, boot), balance.SlotsEach(len(model.Replicas), config.Slots), dialer(boot.ModelSockets[i]))
 	})
 }
 

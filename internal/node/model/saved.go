@@ -57,7 +57,7 @@ func (f *savedFile) free() bool { return f.claimed == nil && time.Since(f.abando
 // newSavedChats returns nil for a server that does not save slots. llama.cpp does not if it has a projector.
 func newSavedChats(ctx context.Context, s *server, config *launch.Model) (*savedChats, error) {
 	c := &savedChats{server: s, idle: config.Cache.IdleTime(), limit: config.Cache.Bytes(), swaps: make(chan struct{}, maxSwaps)}
-	c.checkpoints = config.Option("--ctx-checkpoints", "-ctxcp") != "0"
+	c.checkpoints = config.KeepsCheckpoints()
 	err := c.erase(ctx, 0, []*savedFile{c.claimFor(tenancy{})})
 	if declined(err) {
 		return nil, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -122,6 +123,7 @@ func (s *seat) launch(ctx context.Context, image *Image, b *standby) (_ *node, e
 		n.boot.ModelSockets = append(n.boot.ModelSockets, server.socket())
 		n.boot.ModelSocket = n.boot.ModelSockets[0]
 	}
+	n.boot.NoCheckpoints = len(n.model.servers) > 0 && !slices.ContainsFunc(n.model.servers, func(s *server) bool { return s.config.KeepsCheckpoints() })
 	n.boot.Development = s.development()
 	if b == nil {
 		s.reclaimAddress(nil)

@@ -1,9 +1,13 @@
 package launch
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/testkit/gguf"
 )
 
 const (
@@ -137,6 +141,28 @@ func TestLlamasSlotsNeverShareAContext(t *testing.T) {
 	for args, want := range map[string]string{"": "1", " -np -1": "1", " --parallel 4 -np 0": "1", " -np 8": "8"} {
 		if got := modelWith(soundLlama + args).Servers()[0].Option("--parallel", "-np"); got != want {
 			t.Errorf("%q gives %q slots", args, got)
+		}
+	}
+}
+
+func TestLlamaKeepsCheckpointsUnlessItsModelIsKnownToNeedNone(t *testing.T) {
+	for _, c := range []struct {
+		key, value, args string
+		keeps            bool
+	}{
+		{"general.architecture", "qwen3", "", false},
+		{"general.architecture", "qwen3", " -ctxcp 8", true},
+		{"general.architecture", "qwen3next", "", true},
+		{"general.architecture", "gemma3", "", true},
+		{"general.architecturf", "llama", "", true},
+	} {
+		var file gguf.File
+		file.Set(c.key, c.value)
+		m := modelWith(soundLlama + c.args)
+		m.Args[3] = filepath.Join(t.TempDir(), "a.gguf")
+		os.WriteFile(m.Args[3], file.Bytes(), 0o600)
+		if server := m.Servers()[0]; server.KeepsCheckpoints() != c.keeps || !m.KeepsCheckpoints() {
+			t.Errorf("%+v gives %q", c, server.Args)
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 const Command = "run-seat"
 
 // Boot is the first message to a node. Config is measured. The rest says only
-// where the node stands: in the network, and in which kind of fleet.
+// where the node stands: in the network, in which kind of fleet, and before which servers.
 type Boot struct {
 	Seat   uint32        `json:"seat"`
 	Zone   string        `json:"zone"`
@@ -32,6 +32,8 @@ type Boot struct {
 	ModelSocket string `json:"model_socket,omitempty"`
 	// ModelSockets has a socket for each of Model.Servers, in their order. Older platforms launch one server, and leave it out.
 	ModelSockets []string `json:"model_sockets,omitempty"`
+	// NoCheckpoints says that the platform has launched each of them without llama.cpp's checkpoints, though Config may allow those.
+	NoCheckpoints bool `json:"no_checkpoints,omitempty"`
 	// Development says that the platform's trust root is a development fleet's.
 	Development bool `json:"development,omitempty"`
 	// Standby says that the seat's last node still has the address. The node gets its engine ready, and then calls Host.AwaitSeat.

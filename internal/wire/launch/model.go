@@ -75,7 +75,8 @@ func (c Cache) IdleTime() time.Duration { return c.Idle.Or(10 * time.Minute) }
 //
 // vLLM also gets its [Model.PromptChunk]. llama.cpp gets leave to save its slots in its working folder, which is private, in memory, and ends with it.
 // A configuration cannot give that option itself, so none can name a disk. If it names no number of slots it gets one,
-// since llama.cpp would make four that share one context, and fail all their answers when that is full. Call Check on m, and not on these.
+// since llama.cpp would make four that share one context, and fail all their answers when that is full.
+// It keeps no checkpoints for a model that has no use for them. Call Check on m, and not on these.
 func (m *Model) Servers() []*Model {
 	all := m.replicated()
 	for _, server := range all {
@@ -90,6 +91,9 @@ func (m *Model) Servers() []*Model {
 		}
 		if !m.Cache.Off && server.Option("--slot-save-path") == "" {
 			server.Args = append(server.Args, "--slot-save-path", ".")
+		}
+		if server.checkpoints() == "" && slices.Contains(plainArchitectures, architectureOf(server.Option("--model", "-m"))) {
+			server.Args = server.WithoutCheckpoints().Args
 		}
 		if !m.Cache.Off && slices.Contains(server.Args, "--no-slots") { // The node, which alone can ask, needs their counts of tokens.
 			server.Args = append(server.Args, "--slots")
