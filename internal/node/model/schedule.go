@@ -109,7 +109,7 @@ var (
 	cacheUse  = regexp.MustCompile(`\nvllm:kv_cache_usage_perc\{[^\n]*\} (\S+)`)
 )
 
-// gauge returns one of vLLM's metrics. It has none under --disable-log-stats.
+// gauge returns one of vLLM's metrics.
 func (e *Engine) gauge(ctx context.Context, metric *regexp.Regexp) (_ float64, found bool) {
 	// A server whose model hangs still gives its metrics, so this request must not count as its work.
 	apart := server{transport: e.server.transport, stall: e.server.stall}

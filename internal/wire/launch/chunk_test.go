@@ -7,6 +7,13 @@ import (
 	"testing"
 )
 
+func TestVLLMKeepsItsMetrics(t *testing.T) {
+	m := modelWith(soundVLLM + " --disable-log-stats")
+	if _, err := m.Check(); err != nil || strings.Join(m.Servers()[0].Args, " ") != soundVLLM || len(m.Args) == len(m.Servers()[0].Args) {
+		t.Errorf("%q became %q: %v", m.Args, m.Servers()[0].Args, err)
+	}
+}
+
 func TestVLLMGetsAChunkOnlyWhereItCanServeWithOne(t *testing.T) {
 	const llama, gemma = `{"model_type":"llama","max_position_embeddings":131072}`, `{"model_type":"gemma3","text_config":{}}`
 	for _, c := range []struct{ config, args, want string }{

@@ -73,7 +73,7 @@ func (c Cache) IdleTime() time.Duration { return c.Idle.Or(10 * time.Minute) }
 
 // Servers returns each server that the platform must launch, with all its arguments and variables.
 //
-// vLLM also gets its [Model.PromptChunk]. llama.cpp gets leave to save its slots in its working folder, which is private, in memory, and ends with it.
+// vLLM also gets its [Model.PromptChunk], and keeps its metrics. llama.cpp gets leave to save its slots in its working folder, which is private, in memory, and ends with it.
 // A configuration cannot give that option itself, so none can name a disk. If it names no number of slots it gets one,
 // since llama.cpp would make four that share one context, and fail all their answers when that is full.
 // It keeps no checkpoints for a model that has no use for them. Call Check on m, and not on these.
@@ -83,6 +83,8 @@ func (m *Model) Servers() []*Model {
 		if chunk := m.PromptChunk(); chunk > 0 && server.Option(chunkOption) == "" {
 			server.Args = append(server.Args, chunkOption, strconv.Itoa(chunk))
 		}
+		// The node, which alone can ask, needs vLLM's gauge of its memory.
+		server.Args = slices.DeleteFunc(server.Args, func(arg string) bool { return arg == "--disable-log-stats" })
 		if server.Option("--cache-ram", "-cram") == "" {
 			continue // it is not llama.cpp
 		}
