@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -40,7 +41,36 @@ func (newEngine thinLauncher) Launch() (platform.Process, io.ReadWriteCloser) {
 			fmt.Fprintln(os.Stderr, "node:", err)
 		}
 	}()
-	return n, near
+	toNode := queuedPipe{near, make(chan []byte, 256), n.ended}
+	go toNode.deliver()
+	return n, toNode
+}
+
+// A queuedPipe has room for some writes, as a real pipe has. Both ends write while they handle a message, and would otherwise wait for each other.
+type queuedPipe struct {
+	io.ReadWriteCloser
+	queue chan []byte
+	ended chan struct{}
+}
+
+func (p queuedPipe) Write(b []byte) (int, error) {
+	select {
+	case p.queue <- bytes.Clone(b):
+		return len(b), nil
+	case <-p.ended:
+		return 0, io.ErrClosedPipe
+	}
+}
+
+func (p queuedPipe) deliver() {
+	for {
+		select {
+		case b := <-p.queue:
+			_, _ = p.ReadWriteCloser.Write(b) // It fails only once the node is ending.
+		case <-p.ended:
+			return
+		}
+	}
 }
 
 // A thinNode is a platform.Process. One that is killed gives up its address only once it has finished its open answers.
