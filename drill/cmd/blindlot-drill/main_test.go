@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"flag"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -193,6 +194,30 @@ func TestLightPhonesBesideTheirRelays(t *testing.T) {
 	c := build(t)
 	c.plan(phones, "--relay", strings.Join(hosts[2:], ",")+","+hosts[2], "--probes", "0.5", "--light", hosts[2])
 	c.playAll()
+}
+
+func TestThinNodesAndTheShortcut(t *testing.T) {
+	c := build(t)
+	c.exits(1, "run", "../../../workloads/machine-faults.json", "--scale", "small", "--thin", "--report", c.path("r.json"))
+	data, err := os.ReadFile("../../../workloads/slack.json")
+	var w workload.Workload
+	if err := errors.Join(err, json.Unmarshal(data, &w)); err != nil {
+		t.Fatal(err)
+	}
+	w.WarmupS, w.DurationS, w.Network.ZoneRTTMs, w.Kinds = 1, 5, 0, w.Kinds[1:]
+	w.Kinds[0].Share, w.Events, w.Pass = 1-w.Kinds[1].Share, nil, w.Pass[:1]
+	w.Pass[0].WindowS[1], w.Arrivals.Profile[1][0] = 5, 5
+	w.Scales["small"] = workload.Scale{Devices: 1000, Nodes: 60, BaseRateRPS: 40}
+	data, _ = json.Marshal(w) // Plain data always encodes.
+	if err := os.WriteFile(c.path("w.json"), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.exits(0, "run", c.path("w.json"), "--scale", "small", "--thin", "--shortcut", "--probes", "0.1", "--report", c.path("r.json"))
+	var r report.Report
+	data, err = os.ReadFile(c.path("r.json"))
+	if err := errors.Join(err, json.Unmarshal(data, &r)); err != nil || r.AskedByLightPhones < 100 || r.Answered < r.Questions {
+		t.Errorf("%d of %d questions were answered, and light phones asked %d (%v)", r.Answered, r.Questions, r.AskedByLightPhones, err)
+	}
 }
 
 // playAll plays the planned run on every host, and expects it to pass.

@@ -94,7 +94,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if g.router, err = newRouter(held, newSeats(id, log, port, env), spender, env); err != nil {
 		return err
 	}
-	g.seats.region.home, g.seats.troubled = spender.Home(), g.relays.Stuck
+	g.seats.region.home, g.seats.troubled = spender.Home(), spender.Stalled
 	g.relays.State = func() []byte {
 		reach := g.reach()
 		return []byte{byte(g.fitness(reach)), byte(g.seats.pools.least.Load()), byte(reach)}

@@ -63,7 +63,10 @@ type request struct {
 
 // run keeps a link to the replica until ctx ends.
 func (r *remote) run(ctx context.Context) {
-	for ok, refused := true, false; ok; ok = sleep.For(ctx, watchInterval) == nil {
+	// A link that has lasted is dialled again at once.
+	var began time.Time
+	for ok, refused := true, false; ok; ok = sleep.For(ctx, watchInterval-time.Since(began)) == nil && ctx.Err() == nil {
+		began = time.Now()
 		err := r.connect(ctx)
 		if ctx.Err() != nil {
 			err = nil

@@ -9,7 +9,7 @@ import (
 const (
 	// idleTicks is how long a voting replica that owes nothing may be quiet before it is probed.
 	// While spends flow, their ballots show that it lives.
-	idleTicks     = 5
+	idleTicks     = 2
 	patienceTicks = int(voteTimeout / watchInterval)
 	// stuckTicks is how long a replica owes an answer in silence before its link is checked for a dead connection.
 	stuckTicks = int(sock.StuckAfter / watchInterval)

@@ -68,19 +68,6 @@ func (g *Group) SampleBacklog() {
 // Backlogged reports whether bytes have lately been waiting on the links at most samples. State may call it.
 func (g *Group) Backlogged() bool { return g.backlogged.Load() }
 
-// Stuck reports whether some peer's kernel is late to acknowledge what it was sent.
-func (g *Group) Stuck() bool {
-	const late = 200 * time.Millisecond
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for l := range g.links {
-		if l.sock.StuckFor(late) {
-			return true
-		}
-	}
-	return false
-}
-
 func (g *Group) announce() {
 	if state := g.State(); !bytes.Equal(state, g.told) {
 		g.told = state

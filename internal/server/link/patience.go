@@ -33,8 +33,8 @@ type Patience struct {
 	// It then also measures the Lag, and adds to all the times above while there is one.
 	RollCall time.Duration
 
-	// Troubled, if set, reports whether the server's other connections are stuck. Datagrams do not show that a link works,
-	// so they spare no probes while it does and no link has been heard for Asked.
+	// Troubled, if set, reports whether the server's other connections have stopped answering. If that begins while no link has been
+	// heard for Asked, all are probed, since neither an idle link nor one whose peer sends datagrams would show that it is dead.
 	Troubled func() bool
 }
 

@@ -64,6 +64,6 @@ func (w *Watcher) rouse(l *Link, tick int64) {
 	s.quiet += time.Duration(tick-s.restedAt) * w.patience.Tick
 	// The tick after a read would have noticed it. If that is yet to come, it still will.
 	if reads, noticed := l.reads.Load(), l.heardAt.Load()+1; reads != s.reads && noticed <= tick {
-		s.reads, s.excused, s.spared, s.quiet = reads, 0, false, time.Duration(tick-noticed)*w.patience.Tick
+		s.reads, s.excused, s.quiet = reads, 0, time.Duration(tick-noticed)*w.patience.Tick
 	}
 }

@@ -23,19 +23,17 @@ type Watcher struct {
 	// checkRoute closes a link, in the background, if its connection is dead and its route is not.
 	checkRoute func(*Link)
 
-	mu      sync.Mutex
-	links   map[*Link]*silence
-	awake   map[*Link]*silence
-	alarms  map[int64][]*Link // resting links, by the tick at which their idle probes are due
-	stretch float64
+	mu       sync.Mutex
+	links    map[*Link]*silence
+	awake    map[*Link]*silence
+	alarms   map[int64][]*Link // resting links, by the tick at which their idle probes are due
+	stretch  float64
+	deaf     time.Duration // for how long no link that is awake has been heard
+	troubled bool          // at the last tick
 	// callDue says that a roll call is wanted, and callIn how soon the next may be.
 	callDue bool
 	callIn  time.Duration
 	meter   lagMeter
-
-	// Only tick uses these. deaf is for how long no link that is awake has been heard, and beside says that one lives by datagrams alone.
-	deaf   time.Duration
-	beside bool
 
 	woken      wakeList
 	discounted atomic.Int64
@@ -50,7 +48,6 @@ type silence struct {
 	quiet      time.Duration
 	excused    time.Duration // how long it was quiet before that, with signs of life beside the link
 	lives      bool          // something came in the last tick, if only beside the link
-	spared     bool          // such signs of life have put its probe off
 	probed     bool
 	called     bool // the probe is a roll call's, and so brings no other
 	unanswered time.Duration
@@ -106,14 +103,12 @@ type round struct {
 	overdue, sampled, sampledLate int
 	heard                         bool
 	stuck                         bool // some probe has just been unanswered for sock.StuckAfter
-	distrust                      bool // of signs of life beside a link
 }
 
 func (w *Watcher) tick(late time.Duration) {
 	var r round
 	defer r.batch.Flush()
-	r.distrust = w.patience.Troubled != nil && w.beside && w.deaf >= w.patience.Asked && w.patience.Troubled()
-	w.beside = false
+	troubled := w.patience.Troubled != nil && w.patience.Troubled()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if late >= w.patience.Dead {
@@ -139,7 +134,8 @@ func (w *Watcher) tick(late time.Duration) {
 	}
 	probesLate := p.RollCall > 0 && r.sampledLate > 0 && lateShare*r.sampledLate >= r.sampled
 	// If no link at all is heard, a firewall may have dropped the idle ones too, and each would be found only when it is needed.
-	allLost := r.stuck && w.deaf >= sock.StuckAfter
+	allLost := r.stuck && w.deaf >= sock.StuckAfter || troubled && !w.troubled && w.deaf >= p.Asked
+	w.troubled = troubled
 	w.callDue = (w.callDue || probesLate || allLost) && w.Lag() == 0
 	w.callRoll(&r.batch)
 }
@@ -211,10 +207,7 @@ func (w *Watcher) probe(r *round, l *Link, s *silence) {
 		limit = min(r.Asked, r.Open-s.excused)
 	case len(l.streams) > 0:
 		if limit = r.Open; s.lives {
-			s.quiet, s.spared = 0, true
-		}
-		if w.beside = w.beside || s.spared; s.spared && r.distrust {
-			limit = 0
+			s.quiet = 0
 		}
 	default:
 		if limit = time.Duration(s.spread * w.crowding() * float64(r.Idle)); s.quiet < limit && l.echo.pongs >= l.echo.pings {
@@ -251,7 +244,7 @@ func (w *Watcher) callRoll(b *Batch) {
 	}
 	w.callDue, w.callIn = false, max(w.patience.RollCall, w.patience.Tick)
 	for l, s := range w.links {
-		if w.rouse(l, w.ticks.Load()); !s.probed && s.quiet > 0 {
+		if w.rouse(l, w.ticks.Load()); !s.probed && (s.quiet > 0 || w.deaf >= w.patience.Asked && w.deaf > 0) {
 			s.probed, s.called = true, true
 			l.Ping(b)
 		}

@@ -27,12 +27,13 @@ func (slowEngine) Answer(_ context.Context, q *node.Question, a node.Answer) err
 	})
 }
 
-// longestSilence plays a fault 3 s into a stream of long answers, and returns the longest that any user then waited for a byte.
-// Every answer must come whole.
-func longestSilence(t *testing.T, fault func(f *fleet.Fleet, servers []string)) (longest time.Duration) {
+// lastSilence plays a fault 3 s into a stream of long answers. It returns how long after the fault the last wait
+// of over half a second ended, for the next byte of an open answer and for the first of a new one. Every answer must come whole.
+func lastSilence(t *testing.T, fault func(f *fleet.Fleet, servers []string)) (open, first time.Duration) {
 	opts := fleet.Options{Engine: func(node.Config, launch.Boot) (node.Engine, error) { return slowEngine{}, nil }}
 	fleet.Run(t, opts, func(f *fleet.Fleet) {
 		var mu sync.Mutex
+		var struck time.Time
 		ask := func(p *fleet.Phone, question string) error {
 			ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 			defer cancel()
@@ -45,7 +46,12 @@ func longestSilence(t *testing.T, fault func(f *fleet.Fleet, servers []string)) 
 			for got, buf := "", make([]byte, 100); ; last = time.Now() {
 				n, err := stream.Read(buf)
 				mu.Lock()
-				got, longest = got+string(buf[:n]), max(longest, time.Since(last))
+				if waited := !struck.IsZero() && time.Since(last) > time.Second/2; waited && got != "" {
+					open = time.Since(struck)
+				} else if waited {
+					first = time.Since(struck)
+				}
+				got += string(buf[:n])
 				mu.Unlock()
 				if err == io.EOF && got == question { //nolint:errorlint // Only a bare io.EOF says that the answer is whole.
 					return nil
@@ -67,7 +73,10 @@ func longestSilence(t *testing.T, fault func(f *fleet.Fleet, servers []string)) 
 		var asking sync.WaitGroup
 		for i, p := range phones {
 			if i == len(phones)/2 {
-				asking.Go(func() { fault(f, servers) })
+				mu.Lock()
+				struck = time.Now()
+				mu.Unlock()
+				fault(f, servers)
 			}
 			asking.Go(func() {
 				if err := ask(p, strings.Repeat(fmt.Sprintf("%02d", i), 30)); err != nil {
@@ -78,12 +87,13 @@ func longestSilence(t *testing.T, fault func(f *fleet.Fleet, servers []string)) 
 		}
 		asking.Wait()
 	})
-	return longest
+	return open, first
 }
 
 func TestAnswersFlowWithinTwoSecondsOfAFirewallDroppingEveryConnection(t *testing.T) {
-	longest := longestSilence(t, func(f *fleet.Fleet, servers []string) { f.Net.DropStreams(servers...) })
-	if t.Logf("the longest silence took %v", longest); longest > 2*time.Second {
+	open, first := lastSilence(t, func(f *fleet.Fleet, servers []string) { f.Net.DropStreams(servers...) })
+	// A question that failed meanwhile is in its phone's random back-off when the links return.
+	if t.Logf("open answers flowed after %v, and new ones after %v", open, first); open > 2*time.Second || first > 3*time.Second {
 		t.Fail()
 	}
 }
@@ -91,13 +101,13 @@ func TestAnswersFlowWithinTwoSecondsOfAFirewallDroppingEveryConnection(t *testin
 func TestNoAnswerBreaksWhileServersPauseForSixSeconds(t *testing.T) {
 	for _, role := range []mtls.Role{mtls.Relay, mtls.Gateway, mtls.Platform, mtls.Ledger} {
 		t.Run(string(role), func(t *testing.T) {
-			longest := longestSilence(t, func(f *fleet.Fleet, _ []string) {
+			open, first := lastSilence(t, func(f *fleet.Fleet, _ []string) {
 				for _, m := range f.Machines(role) {
 					time.AfterFunc(6*time.Second, m.Pause())
 				}
 			})
-			if longest < 5*time.Second {
-				t.Errorf("nobody met the pause: the longest silence took %v", longest)
+			if ended := max(open, first); ended < 5*time.Second {
+				t.Errorf("nobody met the pause: the last silence ended after %v", ended)
 			}
 		})
 	}

@@ -22,11 +22,11 @@ const (
 // bytes that were sent before it stay unacknowledged. A queue or a cut holds the new connection up too, and
 // a paused peer's kernel acknowledges. The new connection takes one of turns while it is made, unless that is nil.
 func (c *Conn) Overtaken(ctx context.Context, turns chan struct{}) bool {
-	if c.dialled == "" || !c.StuckFor(StuckAfter/2) {
+	if c.dialled == "" || !c.stuckFor(StuckAfter/2) {
 		return false
 	}
 	began := time.Now()
-	return c.routeWorks(ctx, turns) && sleep.For(ctx, resendWait) == nil && c.StuckFor(time.Since(began))
+	return c.routeWorks(ctx, turns) && sleep.For(ctx, resendWait) == nil && c.stuckFor(time.Since(began))
 }
 
 func (c *Conn) routeWorks(ctx context.Context, turns chan struct{}) bool {
@@ -34,7 +34,7 @@ func (c *Conn) routeWorks(ctx context.Context, turns chan struct{}) bool {
 		turns <- struct{}{}
 		defer func() { <-turns }()
 	}
-	if !c.StuckFor(StuckAfter / 2) {
+	if !c.stuckFor(StuckAfter / 2) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTime+2*c.silence().trip)
@@ -46,8 +46,8 @@ func (c *Conn) routeWorks(ctx context.Context, turns chan struct{}) bool {
 	return err == nil
 }
 
-// StuckFor reports whether bytes are on their way, and nothing has come from the peer's kernel for d.
-func (c *Conn) StuckFor(d time.Duration) bool {
+// stuckFor reports whether bytes are on their way, and nothing has come from the peer's kernel for d.
+func (c *Conn) stuckFor(d time.Duration) bool {
 	h := c.silence()
 	return !c.Closed() && h.inFlight && h.quiet >= d
 }
