@@ -141,6 +141,10 @@ func (r *run) resolve(name string) *fleet.Machine {
 
 // inflict plays a fault from its beginning to its end.
 func (r *run) inflict(step Step) {
+	if step.Do == stutter {
+		r.stutter(step)
+		return
+	}
 	s := r.claim(step, step.On)
 	defer r.release(s)
 	if step.Do == cutPhones {

@@ -63,6 +63,9 @@ func (o *operator) obeyed(status api.Status) (err error) {
 			err = errors.Join(err, fmt.Errorf("seat %d should be %s, and is %q", seat, want, got))
 		}
 	}
+	if resting := status.Absent(api.Resting); len(resting) > 0 {
+		err = errors.Join(err, fmt.Errorf("seats %v still rest", resting))
+	}
 	for _, release := range status.Releases {
 		if slices.Contains(o.revoked, release.Measurement) && (!release.Revoked || release.Live > 0) {
 			err = errors.Join(err, fmt.Errorf("release %s was revoked, and the status has it as %+v", release.Measurement, release))

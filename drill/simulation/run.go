@@ -47,7 +47,7 @@ const talkers, listeners = 6, 4
 // Play plays a schedule, and fails the test if any promise is broken.
 func Play(t *testing.T, s Schedule) {
 	for _, step := range s.Steps {
-		if faults[step.Do].begin == nil && orders[step.Do].give == nil && step.Do != cutPhones {
+		if faults[step.Do].begin == nil && orders[step.Do].give == nil && step.Do != cutPhones && step.Do != stutter {
 			t.Fatalf("no fault or order is named %q", step.Do)
 		}
 	}
@@ -108,6 +108,9 @@ func (r *run) play() {
 		} else {
 			asking.Go(u.listen)
 		}
+	}
+	if r.Shape.Layout == large {
+		asking.Go(r.askInACrowd)
 	}
 	var given []Step
 	for _, step := range r.Steps {

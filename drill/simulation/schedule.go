@@ -84,9 +84,13 @@ func some[T any](r *rand.Rand, from []T, n int) []T {
 }
 
 // Draw returns a seed's schedule. Each uses only a few kinds of fault and order, on a few roles, so that those meet often.
-func Draw(seed uint64) Schedule {
+func Draw(seed uint64) Schedule { return drawOn(seed, "") }
+
+// drawOn takes the seed's own layout, unless it is given one.
+func drawOn(seed uint64, layout Layout) Schedule {
 	d := drawer{Rand: rand.New(rand.NewPCG(seed, 0)), lostDisk: map[mtls.Role]bool{}}
 	s := Schedule{Seed: seed, Shape: drawShape(d.Rand)}
+	s.Shape.Layout = cmp.Or(layout, s.Shape.Layout)
 	d.fleet = s.Shape.topology()
 	// The roles that hold state come up twice as often.
 	kinds, aims := some(d.Rand, sortedKeys(faults), 1+d.IntN(3)), some(d.Rand, append(slices.Clone(topology.Roles), mtls.Ledger, mtls.Log, mtls.Platform), 1+d.IntN(3))

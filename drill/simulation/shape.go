@@ -46,13 +46,17 @@ func drawShape(r *rand.Rand) Shape {
 const poolSeats = 6
 
 func (s Shape) size() topology.Size {
-	return topology.Size{Seats: poolSeats, Platforms: 3, Logs: s.Logs, Shards: s.Shards, ShardReplicas: s.Replicas}
+	size := topology.Size{Seats: poolSeats, Platforms: 3, Logs: s.Logs, Shards: s.Shards, ShardReplicas: s.Replicas}
+	if s.Layout == large {
+		size.Seats, size.Platforms = largeSeats, largePlatforms
+	}
+	return size
 }
 
 func (s Shape) pools() []topology.PoolPlan {
 	plans := []topology.PoolPlan{{Name: "chat", Models: []string{"small"}, Nodes: poolSeats}, {Name: "vision", Models: []string{"large"}, Nodes: poolSeats}}
 	switch s.Layout {
-	case onePool:
+	case onePool, large:
 		return nil
 	case twoRegions:
 		plans[0].Region, plans[1].Region = "west", "east"

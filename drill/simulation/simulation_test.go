@@ -13,10 +13,11 @@ import (
 )
 
 var (
-	seeds    = flag.Uint64("seeds", 2, "how many seeds TestSeeds plays")
-	first    = flag.Uint64("first", 1, "the first of them")
-	schedule = flag.String("schedule", "", "a `file` with the schedule for TestSchedule")
-	failures = flag.String("failures", "", "a `folder` that gets the schedule and the servers' log of each seed that fails")
+	seeds     = flag.Uint64("seeds", 2, "how many seeds TestSeeds plays")
+	first     = flag.Uint64("first", 1, "the first of them")
+	slowEvery = flag.Uint64("slow-every", 25, "one seed in so many is also played on a large fleet, with a machine that stutters")
+	schedule  = flag.String("schedule", "", "a `file` with the schedule for TestSchedule")
+	failures  = flag.String("failures", "", "a `folder` that gets the schedule and the servers' log of each seed that fails")
 )
 
 func TestMain(m *testing.M) { world.Main(m) }
@@ -34,10 +35,16 @@ func TestSchedule(t *testing.T) {
 
 // Each seed has a process of its own, so that a server's panic ends no other, and its schedule is still printed.
 func TestSeeds(t *testing.T) {
+	schedules := map[string]Schedule{}
 	for seed := *first; seed < *first+*seeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		if schedules[fmt.Sprint(seed)] = Draw(seed); seed%*slowEvery == 0 {
+			schedules[fmt.Sprint(seed, "-slow")] = DrawSlow(seed)
+		}
+	}
+	for name, s := range schedules {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, dir := Draw(seed), t.TempDir()
+			dir := t.TempDir()
 			file := filepath.Join(dir, "schedule.json")
 			if err := os.WriteFile(file, []byte(s.String()), 0o600); err != nil {
 				t.Fatal(err)
@@ -50,7 +57,7 @@ func TestSeeds(t *testing.T) {
 				return
 			}
 			t.Errorf("%.4000s\nTo play it again: make simulate SCHEDULE=FILE, with this in the file:\n%s", out, s)
-			if kept := filepath.Join(*failures, fmt.Sprint(seed)); *failures != "" {
+			if kept := filepath.Join(*failures, name); *failures != "" {
 				t.Log("kept in", kept, os.WriteFile(filepath.Join(dir, "output"), out, 0o600), os.RemoveAll(kept), os.CopyFS(kept, os.DirFS(dir)))
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -266,4 +267,25 @@ func TestThePageSaysThatADipIsOver(t *testing.T) {
 	wantCounts(t, w.page(), map[string]int{"Something is wrong": 1})
 	w.set(0, 4, manifest.Live, 0)
 	wantCounts(t, w.page(), map[string]int{"Something is wrong": 0, "that is over": 1, `id="summary" class="unsure"`: 1, "<h2>Alerts": 1})
+}
+
+func TestSeatsThatRestAreNoAlert(t *testing.T) {
+	w := newWorld(t, 100)
+	w.publish(w.NewRelease("second"))
+	for n := range 40 { // Two seats rest at a time, and others take their place. Halfway comes a rollout, which begins with them.
+		release := uint8(n / 21)
+		w.set(n, n+2, manifest.Draining, release)
+		w.wait(11 * time.Minute)
+		w.wantAlerts(w.once())
+		if n != 20 {
+			w.set(n, n+2, manifest.Live, release)
+			continue
+		}
+		for first := n; first < n+100; first += 10 {
+			w.wave(first%100, first%100+10, 0, 1)
+		}
+	}
+	if i := slices.IndexFunc(w.once().History, func(f monitor.Finding) bool { return f.Alert }); i >= 0 {
+		t.Errorf("the history has %v", w.once().History[i])
+	}
 }

@@ -165,14 +165,7 @@ func (c *controller) registerMetrics() {
 	gauge("floor_seats", "The fewest live seats that phones accept.", func(s api.Status) int { return s.Floor })
 	gauge("failing_seats", "Live seats that are unwell.", func(s api.Status) int { return len(s.Failing) })
 	gauge("slow_seats", "Seats whose nodes measure themselves as much slower than their peers.", func(s api.Status) int { return len(s.Slow) })
-	gauge("resting_seats", "Seats that are listed as draining because they are slow, or lately were.", func(s api.Status) (n int) {
-		for _, why := range s.NotLive {
-			if why == api.Resting {
-				n++
-			}
-		}
-		return n
-	})
+	gauge("resting_seats", "Seats that are listed as draining because they are slow, or lately were.", func(s api.Status) int { return len(s.Absent(api.Resting)) })
 	gauge("unheard_seats", "Seats that serve although their platform is silent, and so take no orders.", func(s api.Status) int { return len(s.Unheard) })
 	gauge("fleet_unheard", "1 while over half of the seats in service are silent, or missed by gateways.", func(s api.Status) int {
 		if s.FleetUnheard {
