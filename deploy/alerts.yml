@@ -134,6 +134,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Over 2% of the seats are out for faults of their own."}
+      - alert: SeatsSlow
+        expr: "blindlot_controller_slow_seats > 0"
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Some seats are much slower than their peers."}
       - alert: FleetTooFull
         expr: "blindlot_controller_load_percent > 82"
         for: 15m

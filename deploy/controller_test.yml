@@ -116,6 +116,15 @@ tests:
       - eval_time: 55m
         alertname: SeatsSick
         exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Over 2% of the seats are out for faults of their own."}}]
+  - name: SeatsSlow
+    interval: 1m
+    input_series:
+      - {series: blindlot_controller_slow_seats, values: "1x60"}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: SeatsSlow}
+      - eval_time: 55m
+        alertname: SeatsSlow
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Some seats are much slower than their peers."}}]
   - name: FleetTooFull
     interval: 1m
     input_series:

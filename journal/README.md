@@ -143,6 +143,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [vacating](vacating.md): A stopped node leaves its seat before it leaves its answers
 - [halted-rollouts](halted-rollouts.md): A halted rollout is not an attack
 - [judging-nodes](judging-nodes.md): Judging a node and a release by what users get
+- [slow-seats](slow-seats.md): A slow seat rests in public
 - [rollback](rollback.md): A rollback goes to one release, or refuses
 - [platform](platform.md): Measuring what really runs
 - [evidence](evidence.md): Verifying a chip's report
