@@ -55,7 +55,7 @@ func (h *host) playEvents(ctx context.Context) []record.Record {
 func faultOf(e workload.Event) rig.Fault {
 	return rig.Fault{
 		Do: e.Do, Duty: string(e.Duty), Pick: string(e.Pick), Zone: e.Zone, OneWay: e.OneWay, By: e.ByS.Duration(),
-		From: string(e.From), Share: e.Share, Every: e.EveryS.Duration(),
+		From: string(e.From), Share: e.Share, Every: e.EveryS.Duration(), Down: e.DownS.Duration(),
 	}
 }
 
@@ -172,7 +172,9 @@ func (c *conductor) fault(ctx context.Context, s *step) error {
 	applied, err := c.rig.Apply(ctx, f)
 	if err == nil {
 		s.target = strings.Join(applied.Targets, " ")
-		c.lasts(s, applied.Undo)
+		if c.lasts(s, applied.Undo); s.RestsWithinS > 0 && c.index == 0 {
+			c.followRests(s, applied.Seats)
+		}
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -111,6 +112,9 @@ func (h *host) play(ctx context.Context) (err error) {
 	if err := errors.Join(os.MkdirAll(h.layout.notes(), 0o755), os.MkdirAll(h.out, 0o755)); err != nil {
 		return err
 	}
+	if err := h.layout.prepareModel(h.plan); err != nil {
+		return fmt.Errorf("preparing the model: %w", err)
+	}
 	listener, err := net.Listen("tcp", h.self().Addr)
 	if err != nil {
 		return err
@@ -128,8 +132,9 @@ func (h *host) play(ctx context.Context) (err error) {
 	opts := rigOptions(h.plan)
 	opts.Dir, opts.Machines, opts.Resume = h.folder, h.self().Machines, h.resume
 	opts.PlatformPerSeat, opts.Thin = h.layout.PlatformPerSeat, h.layout.Thin
+	opts.Blindlot = h.layout.program("blindlot")
 	if h.index == 0 {
-		opts.NodeBinary, opts.NodeConfig = h.binary, h.layout.nodeConfig(h.plan, workload.FirstRelease)
+		opts.NodeBinary, opts.NodeConfig = cmp.Or(h.layout.program("blindlot-node"), h.binary), h.layout.nodeConfig(h.plan, workload.FirstRelease)
 	}
 	for i, p := range h.plan.Pools {
 		opts.Pools = append(opts.Pools, topology.PoolPlan{Name: p.Name, Models: []string{p.Name}, Nodes: h.plan.PoolNodes(opts.Nodes)[i]})

@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/verify/attest/attester"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 // layoutVersion is the version of the stored form of a Layout.
@@ -40,6 +41,10 @@ type Layout struct {
 	Bounds []float64 `json:"bounds,omitempty"`
 	// Probes, if not 0, says that only so many shares, the first, run the real client.
 	Probes int `json:"probes,omitempty"`
+	// Programs, if set, is the folder of a release's programs, which take the place of the drill's own servers and nodes.
+	Programs string `json:"programs,omitempty"`
+	// Model is what the nodes front, if anything. Each host fills it in.
+	Model *launch.Model `json:"model,omitempty"`
 	// PlatformPerSeat says that every seat has a platform process of its own.
 	PlatformPerSeat bool `json:"platform_per_seat,omitempty"`
 	// Thin says that nodes run inside their platforms' processes.
@@ -156,11 +161,14 @@ func (l *Layout) nodeConfig(plan *workload.Plan, release string) []byte {
 		Fleet: plan.Nodes, Seats: plan.Scale.Nodes, Compromised: plan.Compromised(), Defect: plan.DefectOf(release),
 		Load: config.Duration(loadTime(plan, release)),
 	})
-	data, _ := json.Marshal(node.Config{Slots: plan.Nodes.Slots, Pace: config.Duration(plan.Pace()), Engine: own})
+	if l.Programs != "" {
+		own = nil
+	}
+	data, _ := json.Marshal(node.Config{Slots: plan.Nodes.Slots, Pace: config.Duration(plan.Pace()), Engine: own, Model: l.Model})
 	return data
 }
 
-// releases measures every release that the run may launch. They all have this very binary.
+// releases measures every release that the run may launch. They all have the same binary.
 func (l *Layout) releases(plan *workload.Plan, binary []byte) (list []*record.Release) {
 	names := append(plan.FirstReleases(), unloggedRelease)
 	for _, e := range plan.Events {

@@ -19,9 +19,13 @@ import (
 const shareCommand = "drill-share"
 
 // Main must be called first in main, or in TestMain. A drill starts its own binary as servers,
-// nodes and shares of the load. If this process is one of those, Main plays the part and exits.
+// nodes, model servers and shares of the load. If this process is one of those, Main plays the part and exits.
 func Main() {
 	rig.Main(newEngine)
+	if len(os.Args) > 2 && os.Args[1] == engine.ServeCommand {
+		fmt.Fprintln(os.Stderr, engine.ServeModel(os.Args[1:]))
+		os.Exit(1)
+	}
 	if len(os.Args) != 2 {
 		return
 	}
@@ -54,6 +58,9 @@ func newEngine(c node.Config, boot launch.Boot) (node.Engine, error) {
 	var own engine.Config
 	if err := json.Unmarshal(c.Engine, &own); err != nil {
 		return nil, fmt.Errorf(`the configuration's "engine": %w`, err)
+	}
+	if c.Model != nil {
+		return engine.NewNoted(own, c, boot)
 	}
 	return engine.New(own, boot.Seat)
 }

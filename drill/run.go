@@ -25,6 +25,8 @@ type Options struct {
 	Thin bool
 	// Shortcut has light phones pass the relays by.
 	Shortcut bool
+	// Programs, if set, is the absolute path of a folder with a release's blindlot and blindlot-node.
+	Programs string
 	// Keep, if set, is a new folder that takes the deployment, its logs and the histories, and is
 	// not removed afterwards.
 	Keep string
@@ -42,7 +44,8 @@ func Isolate(plan *workload.Plan) error { return rig.Isolate(rigOptions(plan)) }
 func Run(ctx context.Context, plan *workload.Plan, opts Options) (_ *report.Report, err error) {
 	layout := &Layout{Version: layoutVersion, Workload: plan.Workload, Scale: plan.ScaleName, Hosts: []Host{{Name: "local", Addr: "127.0.0.1:0"}}}
 	layout.PlatformPerSeat, layout.Thin = opts.PlatformPerSeat, opts.Thin
-	if err := layout.checkThin(plan); err != nil {
+	layout.Programs = opts.Programs
+	if err := errors.Join(layout.checkThin(plan), layout.checkPrograms(plan)); err != nil {
 		return nil, err
 	}
 	split := Split{Real: []Player{{Speed: 1}}, Probes: opts.Probes, Shares: opts.Shares, Shortcut: opts.Shortcut}
@@ -69,7 +72,11 @@ func Run(ctx context.Context, plan *workload.Plan, opts Options) (_ *report.Repo
 	if err := h.play(ctx); err != nil {
 		return nil, err
 	}
-	return Merge(dir)
+	r, err := Merge(dir)
+	if err == nil && opts.Programs != "" {
+		r.Notes = append(r.Notes, withoutNotes)
+	}
+	return r, err
 }
 
 // Merge judges a run from the summaries that are in the given files, or anywhere below the given folders.

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -89,7 +90,11 @@ func playShare(ctx context.Context, order shareOrder) (err error) {
 	if err != nil {
 		return err
 	}
-	verdict, err := check.Run(history)
+	judge := check.Run
+	if s.layout.Programs != "" {
+		judge = check.RunWithoutNotes
+	}
+	verdict, err := judge(history)
 	if err != nil {
 		return err
 	}
@@ -193,7 +198,7 @@ func (s *share) recordReleases() error {
 	if err != nil {
 		return err
 	}
-	binary, err := os.ReadFile(self)
+	binary, err := os.ReadFile(cmp.Or(s.layout.program("blindlot-node"), self))
 	for _, r := range s.layout.releases(s.plan, binary) {
 		s.history.Add(r)
 	}

@@ -68,6 +68,7 @@ type checker struct {
 	questions map[record.ID]question
 	attempts  []attempt
 	notes     int
+	noted     bool // nodes take notes
 	// runs holds the latest inference of each question that was sent more than once, at each node.
 	runs   map[runKey]run
 	latest time.Duration // the last question's arrival
@@ -76,8 +77,14 @@ type checker struct {
 type digest = [32]byte
 
 // Run judges the history of one share of the load. It reads the file twice, since the log comes last.
-func Run(h record.History) (Verdict, error) {
+func Run(h record.History) (Verdict, error) { return judge(h, true) }
+
+// RunWithoutNotes is Run for nodes that take none. It cannot see what a node opened and did not answer.
+func RunWithoutNotes(h record.History) (Verdict, error) { return judge(h, false) }
+
+func judge(h record.History, noted bool) (Verdict, error) {
 	c := &checker{
+		noted:    noted,
 		findings: record.Findings{}, kinds: map[string]int{}, releases: map[string]digest{},
 		devices: map[uint64]*device{}, senders: map[sender][]holding{}, questions: map[record.ID]question{}, runs: map[runKey]run{},
 		log: merkleLog{sequels: map[record.Checkpoint]*manifest{}},
@@ -98,7 +105,7 @@ func Run(h record.History) (Verdict, error) {
 	c.judgeDevices()
 	c.judgeSenders()
 	c.judgeQuestions()
-	if len(c.questions) == 0 || c.notes == 0 {
+	if len(c.questions) == 0 || c.noted && c.notes == 0 {
 		c.broke(MissingEvidence, "the history has %d questions and %d notes from nodes", len(c.questions), c.notes)
 	}
 	return Verdict{c.findings, c.log.prefixes}, nil

@@ -150,7 +150,7 @@ func (c *checker) judgeQuestions() {
 	uses := make(map[token]use, len(c.attempts))
 	for id, q := range c.questions {
 		attempts := c.attemptsOf(q)
-		if q.answered && !slices.ContainsFunc(attempts, func(a attempt) bool { return a.seat == attempts[len(attempts)-1].seat && a.opened > 0 }) {
+		if c.noted && q.answered && !slices.ContainsFunc(attempts, func(a attempt) bool { return a.seat == attempts[len(attempts)-1].seat && a.opened > 0 }) {
 			c.broke(MissingEvidence, "seat %d answered question %d, and has no note of it", q.seat, id)
 		}
 		for _, a := range attempts {

@@ -17,6 +17,10 @@ type cache struct {
 	byUse    list.List // of each prompt
 }
 
+func newCache(mib float64) *cache {
+	return &cache{limit: int(mib * (1 << 20)), bySecret: map[[32]byte]*list.Element{}}
+}
+
 // A prompt is all the messages of one request.
 type prompt struct {
 	secret [32]byte

@@ -24,14 +24,16 @@ type Message struct {
 	Content string `json:"content"`
 }
 
+// specTextSize is the length of the marker and the spec, in hex, with which a user's message starts.
+const specTextSize = markerSize + 2*(specSize-markerSize)
+
 // A Chat is a conversation so far, oldest message first.
 type Chat []Message
 
 // Ask returns the chat with a new user message of about the given size, which starts with the spec.
 // The rest is incompressible text that follows from seed.
 func (c Chat) Ask(s Spec, size int, seed uint64) Chat {
-	const head = markerSize + 2*(specSize-markerSize)
-	raw := s.Body(specSize+max(size-head, 0)*3/4, seed)
+	raw := s.Body(specSize+max(size-specTextSize, 0)*3/4, seed)
 	text := hex.AppendEncode(slices.Clone(marker), raw[markerSize:specSize])
 	text = base64.RawStdEncoding.AppendEncode(text, raw[specSize:])
 	return append(slices.Clip(c), Message{"user", string(text)})
@@ -62,11 +64,10 @@ func (c Chat) digests() [][sha256.Size]byte {
 
 // spec returns the one in a user's message.
 func (m Message) spec() (Spec, error) {
-	const head = markerSize + 2*(specSize-markerSize)
-	if len(m.Content) < head {
+	if len(m.Content) < specTextSize {
 		return Spec{}, errNotOurs
 	}
-	raw, hexErr := hex.AppendDecode([]byte(m.Content[:markerSize]), []byte(m.Content[markerSize:head]))
+	raw, hexErr := hex.AppendDecode([]byte(m.Content[:markerSize]), []byte(m.Content[markerSize:specTextSize]))
 	spec, err := parseSpec(raw)
 	return spec, errors.Join(hexErr, err)
 }

@@ -6,7 +6,6 @@
 package engine
 
 import (
-	"container/list"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -58,7 +57,7 @@ type Engine struct {
 	cpu         time.Duration
 	compromised bool
 	defect      workload.Defect
-	cache       cache
+	cache       *cache
 	simulated   bool
 
 	notes *os.File
@@ -90,7 +89,7 @@ func New(cfg Config, seat uint32) (*Engine, error) {
 		cpu:         time.Duration(cfg.InferenceCPU),
 		compromised: slices.Contains(cfg.Compromised, int(seat)),
 		defect:      cfg.Defect,
-		cache:       cache{limit: int(cfg.Fleet.CacheMiB * (1 << 20)), bySecret: map[[32]byte]*list.Element{}},
+		cache:       newCache(cfg.Fleet.CacheMiB),
 		notes:       notes,
 		simulated:   cfg.Simulated,
 	}, nil
@@ -112,9 +111,7 @@ const releaseSlack = 250 * time.Millisecond
 
 // Answer implements node.Engine.
 func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) error {
-	if e.defect == workload.DiesAtFirstQuestion {
-		os.Exit(1)
-	}
+	e.dieIfDefective()
 	start := time.Now()
 	job, err := e.infer(q, start)
 	if err != nil {
@@ -126,20 +123,14 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 	}
 
 	first, service := e.times(spec)
-	// If this call never returns, this note is the last on its slot. A failure to write shows at the next question.
-	noted := make(chan struct{})
-	overdue := time.AfterFunc(time.Until(start.Add(service+releaseSlack)), func() {
-		_ = e.note(&record.Released{Question: spec.ID, Seat: e.seat, At: record.NotYet})
-		close(noted)
-	})
-	err = e.sleep(ctx, start.Add(first))
-	if err == nil {
-		e.cache.add(job.prompt)
-	}
-	if err == nil && job.whole != nil {
-		err = a.Finish(restamp(job.whole, time.Now()))
-	} else if err == nil {
-		err = a.Pull(func(dst []byte) ([]byte, bool) {
+	return e.hold(spec, start.Add(service), func() error {
+		if err := e.sleep(ctx, start.Add(first)); err != nil {
+			return err
+		}
+		if e.cache.add(job.prompt); job.whole != nil {
+			return a.Finish(restamp(job.whole, time.Now()))
+		}
+		return a.Pull(func(dst []byte) ([]byte, bool) {
 			now, total := time.Now(), int(spec.AnswerBytes)
 			done := now.Sub(start)
 			if done >= service {
@@ -148,7 +139,24 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 			due := float64(total) * float64(done-first) / float64(service-first)
 			return w.flush(dst, min(max(int(due), 1), total), now), false
 		})
+	})
+}
+
+func (e *Engine) dieIfDefective() {
+	if e.defect == workload.DiesAtFirstQuestion {
+		os.Exit(1)
 	}
+}
+
+// hold runs answer, and notes when it ended if that was not at the time that the question's first note gave.
+func (e *Engine) hold(spec Spec, until time.Time, answer func() error) error {
+	// If answer never returns, this note is the last on its slot. A failure to write shows at the next question.
+	noted := make(chan struct{})
+	overdue := time.AfterFunc(time.Until(until.Add(releaseSlack)), func() {
+		_ = e.note(&record.Released{Question: spec.ID, Seat: e.seat, At: record.NotYet})
+		close(noted)
+	})
+	err := answer()
 	late := !overdue.Stop()
 	if late {
 		<-noted
@@ -227,19 +235,26 @@ func (e *Engine) infer(q *node.Question, start time.Time) (j job, err error) {
 		}
 	}
 
+	opened := &record.Opened{Question: spec.ID, At: time.Duration(start.UnixNano()), ReadBytes: read.Bytes, Service: service, InferenceCPU: burnt}
+	if shared {
+		opened.Request = "the secret of another chat"
+	}
+	return j, errors.Join(malformed, e.noteOpened(q, opened))
+}
+
+// noteOpened adds to a note what the node knows of itself and of the question, and writes it.
+func (e *Engine) noteOpened(q *node.Question, r *record.Opened) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := timing.ThreadCPU()
 	var request strings.Builder
 	request.WriteString(q.Method + " " + q.Path + "\r\n")
 	_ = q.Header.Write(&request)
-	if shared {
-		request.WriteString("the secret of another chat")
-	}
-	err = e.note(&record.Opened{
-		Question: spec.ID, At: time.Duration(start.UnixNano()), Seat: e.seat, Release: e.release, Process: e.process,
-		Key: binary.BigEndian.Uint64(q.Key[:]), Token: q.Token, Request: request.String(), ReadBytes: read.Bytes,
-		Service: service, InferenceCPU: burnt, DrillCPU: time.Duration(e.unbilled.Swap(0)),
-	})
-	e.unbilled.Add(int64(timing.ThreadCPU() - began - burnt))
-	return j, errors.Join(malformed, err)
+	r.Seat, r.Release, r.Process, r.Key, r.Token = e.seat, e.release, e.process, binary.BigEndian.Uint64(q.Key[:]), q.Token
+	r.Request, r.DrillCPU = request.String()+r.Request, time.Duration(e.unbilled.Swap(0))
+	err := e.note(r)
+	e.unbilled.Add(int64(timing.ThreadCPU() - began))
+	return err
 }
 
 // note hands a record to the kernel at once, so that it outlives a crash of the node.

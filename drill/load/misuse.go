@@ -81,7 +81,8 @@ func (b *badRequest) run() error {
 		}
 		b.token = &good
 	}
-	v, body := g.fleet.view(), b.spec.Body(b.plan.RequestBytes, b.plan.Seed)
+	v := g.fleet.view()
+	body, verifier := b.compose()
 	seat, tree := v.LiveSeat(rand.IntN(v.LiveSeats())), v.Checkpoint()
 	b.record.Pool = 0 // A view's own seats are the first pool's.
 	b.record.Device, b.record.Draws = g.newDeviceID(), []record.Draw{{Seat: uint32(seat), LiveSeats: v.LiveSeats(), Prepared: true}}
@@ -100,11 +101,20 @@ func (b *badRequest) run() error {
 		return err
 	}
 	// It has been answered, as one of a race may be.
-	verifier := engine.NewVerifier(b.spec, sha256.Sum256(body))
 	if verifier.Check(answer, func(f engine.Flush) { b.record.Seat = f.Seat }) != nil || !verifier.Complete() {
 		return engine.ErrWrong
 	}
 	return nil
+}
+
+// compose returns a plain question, and the way to check its answer. A model takes only text.
+func (b *badRequest) compose() ([]byte, verifier) {
+	if b.g.Plan.Nodes.FrontsModel() {
+		asked := engine.Chat{}.Ask(b.spec, b.plan.RequestBytes, b.plan.Seed)
+		return []byte(asked[0].Content), engine.NewTextVerifier(b.spec, asked)
+	}
+	body := b.spec.Body(b.plan.RequestBytes, b.plan.Seed)
+	return body, engine.NewVerifier(b.spec, sha256.Sum256(body))
 }
 
 func (b *badRequest) damage(body []byte) []byte {

@@ -148,6 +148,9 @@ func (a *asking) compose() (client.Question, func() verifier) {
 		}
 		a.record.Unnamed = a.chatName == ""
 		turn := client.Question{Body: a.chat.Request(), Chat: true, ChatName: a.chatName, Model: model}
+		if a.g.Plan.Nodes.FrontsModel() {
+			return turn, func() verifier { return engine.NewEventVerifier(a.spec, a.chat) }
+		}
 		return turn, func() verifier { return engine.NewChatVerifier(a.spec, a.chat) }
 	}
 	body := a.spec.Body(q.RequestBytes, q.Seed)
@@ -352,7 +355,7 @@ func (a *asking) followUp(result record.Result, v verifier) {
 			g.schedule(g.newAsking(q))
 		}
 	}
-	chat, isChat := v.(*engine.ChatVerifier)
+	chat, isChat := v.(interface{ Text() string })
 	if result != record.Answered || !isChat || a.keepsTokens {
 		return
 	}

@@ -19,6 +19,9 @@ import (
 // It is no part of the fabric.
 const Generator = "generator"
 
+// ModelServers is the role of the mocks that nodes front. Their CPU time is inference, and is also in that of the nodes.
+const ModelServers = "model_server"
+
 // Version is the version of the report's JSON.
 const Version = 1
 
@@ -179,6 +182,9 @@ func (r *Report) addUsage() {
 	s := r.summary
 	perAnswer := func(d time.Duration) Value { return ratio(d, s.Counts[completed]) / Value(time.Microsecond) }
 	inference, notes := time.Duration(s.Counts[inferenceCPU]), time.Duration(s.Counts[notesCPU])
+	if mocks := s.Usage[ModelServers]; mocks != nil {
+		inference += mocks[len(mocks)-1].CPU - mocks[0].CPU
+	}
 	r.FabricCPUUsPerAnswer, r.PeakMemoryBytes = map[string]Value{}, map[string]int64{}
 	r.OtherCPUUsPerAnswer = map[string]Value{"inference": perAnswer(inference), "node_notes": perAnswer(notes)}
 	if n := s.Counts[completedLightly]; n > 0 {
@@ -190,6 +196,8 @@ func (r *Report) addUsage() {
 		switch role {
 		case Generator:
 			r.OtherCPUUsPerAnswer[role] = perAnswer(cpu)
+			continue
+		case ModelServers:
 			continue
 		case "node":
 			cpu -= inference + notes

@@ -27,8 +27,9 @@ type Fault struct {
 	Zone   string        // partition: random or of_token_leader
 	OneWay bool          // partition and cut_off
 	From   string        // cut_off: the duty of the peers
-	Share  float64       // cut_off: how many of them; 0 is all
-	Every  time.Duration // crash_loop
+	Share  float64       // cut_off: how many of them; 0 is all. stutter: how many targets
+	Every  time.Duration // crash_loop and stutter
+	Down   time.Duration // stutter: how much of Every
 	By     time.Duration // clock_step
 	Disk   *Snapshot     // old_disk_restart and cluster_restart: from Rig.Snapshot
 	// Targets, if not nil, stands in for Pick. Rigs that each run some of the machines take it from one rig's Choose.
@@ -151,6 +152,8 @@ func (r *Rig) apply(ctx context.Context, f Fault, a *Applied) error {
 		return each(targets, func(t target) error { return r.cutOff(f, t, a) })
 	case workload.CrashLoop:
 		return r.crashLoop(f.Every, targets, a)
+	case workload.Stutter:
+		return r.stutter(f, targets, a)
 	case workload.Pause:
 		pids := r.freeze(targets)
 		return a.onUndo(func() error { signal(syscall.SIGCONT, pids...); return nil }, nil)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
@@ -121,6 +122,10 @@ func (r *Rig) choose(ctx context.Context, f Fault, list []target, loads map[stri
 		if i := slices.IndexFunc(list, func(t target) bool { return t.name == status.Leader }); i >= 0 {
 			return list[i : i+1], nil
 		}
+	}
+	if f.Do == workload.Stutter && f.Share > 0 {
+		r.random().Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+		return list[:workload.ShareOf(f.Share, len(list))], nil
 	}
 	if f.Pick == "random" {
 		return []target{list[r.random().IntN(len(list))]}, nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"larchmere.example/blindlot/drill/report"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
@@ -20,7 +21,7 @@ type Usage struct {
 	Memory int64         // bytes of private resident memory, now
 }
 
-// Usage returns CPU and memory by role. All that platforms launch counts as "node".
+// Usage returns CPU and memory by role. All that platforms launch counts as "node". The CPU of model servers is also given by itself.
 func (r *Rig) Usage() map[string]Usage {
 	memory := map[mtls.Role]int64{}
 	for _, t := range r.servers("") {
@@ -52,6 +53,9 @@ type reading struct {
 	started uint64
 }
 
+// ModelServerName is the name that a model server's program must have.
+const ModelServerName = "model-server"
+
 // tick is the unit of the times in /proc.
 const tick = 10 * time.Millisecond
 
@@ -66,7 +70,11 @@ func (m *meter) sampleOne(role mtls.Role, pid int) (memory, nodeMemory int64) {
 		ticks := uint(stat.CUTime + stat.CSTime) // of the nodes that have ended
 		for _, child := range childrenOf(pid) {
 			node, size, _ := readProcess(child)
-			ticks, nodeMemory = ticks+node.UTime+node.STime, nodeMemory+size
+			if ticks += node.UTime + node.STime; node.Comm == ModelServerName {
+				m.record(reading{report.ModelServers, child, node.Starttime}, node.UTime+node.STime)
+			} else {
+				nodeMemory += size
+			}
 		}
 		m.record(reading{mtls.Node, pid, stat.Starttime}, ticks)
 	}

@@ -261,6 +261,9 @@ func chooseShare(r *rand.Rand, shares ...float64) int {
 func (p *Plan) draw(r *rand.Rand, kind int, cold Cold) Question {
 	k, d := p.Kinds[kind], p.Devices
 	tokens := math.Round(k.OutputTokens.Draw(r))
+	if p.Scale.MostTokens > 0 {
+		tokens = min(tokens, float64(p.Scale.MostTokens))
+	}
 	q := Question{
 		State:         [...]State{Stale, FirstContact, Warm}[chooseShare(r, cold.Stale, cold.FirstContact, 1)],
 		Kind:          kind,

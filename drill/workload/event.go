@@ -27,6 +27,7 @@ const (
 	HungDisk         Action = "hung_disk"
 	CutOff           Action = "cut_off"
 	CrashLoop        Action = "crash_loop"
+	Stutter          Action = "stutter"
 )
 
 // What operators do.
@@ -160,6 +161,8 @@ type Event struct {
 	From   Duty    `json:"from,omitempty"`
 	EveryS Seconds `json:"every_s,omitempty"`
 
+	RestsWithinS Seconds `json:"rests_within_s,omitempty"`
+
 	Release     string  `json:"release,omitempty"`
 	Pool        string  `json:"pool,omitempty"`
 	OverS       Seconds `json:"over_s,omitempty"`
@@ -197,6 +200,7 @@ var eventFields = map[Action]string{
 	HungDisk:         "duty pick",
 	CutOff:           "duty pick from share? one_way?",
 	CrashLoop:        "duty pick every_s",
+	Stutter:          "duty pick share? every_s down_s rests_within_s?",
 	Publish:          "release pool? defect?",
 	Revoke:           "release",
 	Rollout:          "release over_s batches down_s? stuck_share? overlap? halts_within?",
@@ -262,6 +266,10 @@ func (e Event) validate() error {
 		c.that(slices.Contains(duties, e.From), "from %q is not one of %q", e.From, duties)
 	case CrashLoop:
 		c.that(e.EveryS > 0, "every_s must be positive")
+	case Stutter:
+		c.that(e.DownS > 0 && e.EveryS > e.DownS, "down_s must be positive, and less than every_s")
+		c.that(e.Share == 0 || e.Pick == PickRandom, "a share is picked at %s", PickRandom)
+		c.that(e.RestsWithinS == 0 || e.RestsWithinS > 0 && e.ForS > e.RestsWithinS, "rests_within_s must be positive, and less than for_s")
 	case Partition:
 		c.that(e.Zone == ZoneRandom || e.Zone == ZoneOfTokenLeader, "zone must be %q or %q", ZoneRandom, ZoneOfTokenLeader)
 	case Publish, Revoke:

@@ -42,6 +42,7 @@ func Parse(data []byte) (*Workload, error) {
 	c.timeline(&w)
 	c.devices(w.Devices)
 	c.fleet(&w)
+	c.engine(&w)
 	c.pools(&w)
 	c.tokens(w.Tokens)
 	c.clients(w.Clients)
@@ -151,7 +152,7 @@ func (c *checker) timeline(w *Workload) {
 	for _, name := range slices.Sorted(maps.Keys(w.Scales)) {
 		s := w.Scales[name]
 		c.that(s.Devices > 0 && s.Nodes > 0 && s.BaseRateRPS > 0, "scales.%s: devices, nodes and base_rate_rps must be positive", name)
-		c.that(s.InferenceCPUMs >= 0 && s.FabricCores >= 0 && s.RefetchDevices >= 0 && s.TargetedDevices >= 0 && s.TargetedRateRPSEach >= 0, "scales.%s: a value is negative", name)
+		c.that(s.InferenceCPUMs >= 0 && s.MostTokens >= 0 && s.FabricCores >= 0 && s.RefetchDevices >= 0 && s.TargetedDevices >= 0 && s.TargetedRateRPSEach >= 0, "scales.%s: a value is negative", name)
 		c.that(s.TargetedDevices == 0 || w.Adversary != nil, "scales.%s: targeted_devices needs an adversary", name)
 		c.that(w.Adversary == nil || w.Adversary.Nodes <= s.Nodes, "scales.%s: the adversary holds more nodes than there are", name)
 	}

@@ -66,6 +66,7 @@ type Scale struct {
 	Nodes               int             `json:"nodes"`
 	BaseRateRPS         float64         `json:"base_rate_rps"`
 	InferenceCPUMs      Millis          `json:"inference_cpu_ms"`
+	MostTokens          int             `json:"most_tokens,omitempty"`
 	FabricCores         int             `json:"fabric_cores,omitempty"`
 	RefetchDevices      int             `json:"refetch_devices,omitempty"`
 	TargetedDevices     int             `json:"targeted_devices,omitempty"`
@@ -130,6 +131,7 @@ type Kind struct {
 
 // Nodes describes the inference fleet.
 type Nodes struct {
+	Engine Engine `json:"engine,omitempty"`
 	// Hardware, unless it is zero, gives each seat a simulated chip, whose report phones demand.
 	Hardware evidence.Kind `json:"hardware,omitzero"`
 

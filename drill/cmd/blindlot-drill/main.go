@@ -169,6 +169,10 @@ func run(ctx context.Context, f *flags) error {
 	out, opts := f.report(), f.options()
 	f.IntVar(&opts.Shares, "shares", 0, "the `number` of processes that play phones (default: as many as the load needs)")
 	f.StringVar(&opts.Keep, "keep", "", "a new `folder` in which to keep the deployment, its logs and the histories")
+	f.Func("programs", "a `folder` with a release's blindlot and blindlot-node, to run in place of the drill's own servers and nodes", func(dir string) (err error) {
+		opts.Programs, err = filepath.Abs(dir)
+		return err
+	})
 	probes := f.probes()
 	f.processes(&opts.PlatformPerSeat, &opts.Thin, &opts.Shortcut)
 	p, err := f.parseWorkload("report")

@@ -34,7 +34,7 @@ type Server struct {
 	EachToken bool
 	// Script, if set, may answer a chat in place of its Order. It returns when the first token is due, with all the tokens
 	// and the time between them. With no tokens it leaves the chat to the Server.
-	Script func(ctx context.Context, salt string, messages []json.RawMessage) (tokens []string, step time.Duration) `json:"-"`
+	Script func(ctx context.Context, received time.Time, salt string, messages []json.RawMessage) (tokens []string, step time.Duration) `json:"-"`
 
 	answers, probes, tokens, sent atomic.Int64
 	// renderings are the latest prompts that were tokenized, and rendered counts them all.
@@ -149,6 +149,7 @@ func (s *Server) read(r *request) (tokens, cached int) {
 
 func (s *Server) complete(w http.ResponseWriter, req *http.Request) {
 	var r request
+	received := time.Now()
 	if json.NewDecoder(req.Body).Decode(&r) != nil || len(r.Messages) == 0 {
 		w.WriteHeader(http.StatusBadRequest)
 		return
@@ -166,7 +167,7 @@ func (s *Server) complete(w http.ResponseWriter, req *http.Request) {
 	joined, timer := time.Now().Truncate(step).Add(step), time.NewTimer(0)
 	defer timer.Stop()
 	if s.Script != nil {
-		if tokens, own := s.Script(req.Context(), r.Salt, r.Messages); tokens != nil {
+		if tokens, own := s.Script(req.Context(), received, r.Salt, r.Messages); tokens != nil {
 			a.tokens, step, joined = tokens, own, time.Now().Add(-own)
 		}
 	}
