@@ -28,6 +28,12 @@ type Watcher interface {
 	ServerKilled(forMemory bool)
 }
 
+// A Timed is an Engine that times its own test questions.
+type Timed interface {
+	// Speed leaves Late to the node.
+	Speed() launch.Speed
+}
+
 // A Replicated is an Engine with several model servers, each of which has an equal share of the node's slots.
 type Replicated interface {
 	// Capacity returns how many of its servers take questions now, and how many it has.

@@ -93,13 +93,16 @@ func (n *Node) Health() launch.Health {
 		Answered: n.answered.Load(),
 		Failed:   n.failed.Load(),
 		Slots:    slots,
-		Speed:    launch.Speed{Late: n.wheel.Late()},
 	}
 	if health.Left {
 		health.Handles, health.Port = n.recentHandles(), n.ports.ownPort()
 	}
 	health.Busy, health.Queued = n.slots.load()
 	health.Queued += int(n.aside.Load())
+	if t, ok := n.engine.(Timed); ok {
+		health.Speed = t.Speed()
+	}
+	health.Speed.Late = n.wheel.Late()
 	if w, ok := n.engine.(Watcher); ok {
 		// The operator knows when each question ran, so a model's counts come only in batches.
 		e := w.Health()

@@ -27,6 +27,7 @@ type station struct {
 func (e *Engine) join(b *balance.Balancer, number int) {
 	e.station = station{b, number}
 	b.Describe(number, e.limits)
+	e.tester.stopwatch.batch, e.tester.stopwatch.slots = func() (int, bool) { return b.Batch(number) }, e.spare.slots
 }
 
 func anyServer(int) bool { return true }

@@ -37,7 +37,9 @@ type tester struct {
 	// longestRead is how many bytes of padding filled the server's context when the node started.
 	longestRead int
 
-	config launch.Test
+	config    launch.Test
+	onGPU     bool
+	stopwatch stopwatch
 	// nextQuestion counts the release's questions that watch has seen answered rightly.
 	nextQuestion int
 
@@ -56,7 +58,7 @@ type tester struct {
 func (t *tester) start(ctx context.Context, s *server, model listedModel, release *launch.Model) error {
 	config := release.Test
 	t.server, t.users = &server{transport: s.transport, stall: s.stall, contextTokens: s.contextTokens}, s
-	t.name, t.wanted, t.config = model.ID, make(chan shape, 1), config
+	t.name, t.wanted, t.config, t.onGPU = model.ID, make(chan shape, 1), config, release.GPU
 	t.server.progress.tokenTime, s.progress.tokenTime = config.TokenTime(), config.TokenTime()
 	var err error
 	if release.Chats() {
@@ -179,6 +181,9 @@ func (t *tester) request(in shape) {
 // watch runs the tests until the server is dead, or ctx ends. Users can fill a server, so a failed test at first only holds their
 // questions back. It counts against the server once that is so, and the answers that were open have ended or stand still.
 func (t *tester) watch(ctx context.Context) error {
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go t.keepTiming(watching)
 	in, steps, steppedAt := shape{}, t.users.steps.Load(), time.Now()
 	for strikes := 0; ; {
 		held := t.failing.isSet()

@@ -146,6 +146,8 @@ func (t *tester) complete(ctx context.Context, content *chat.Content, limit, eno
 	var text strings.Builder
 	var tokens int
 	var first time.Time
+	lap := lap{watch: &t.stopwatch}
+	defer lap.end()
 	err := t.server.complete(ctx, r, func(event *chat.Completion) error {
 		if event.Usage != nil && event.Usage.PromptDetails.CachedTokens > 0 {
 			return errCached
@@ -153,7 +155,7 @@ func (t *tester) complete(ctx context.Context, content *chat.Content, limit, eno
 		if !hasTokens(event) {
 			return nil
 		}
-		if tokens == 0 {
+		if lap.note(event.Tokens); tokens == 0 {
 			first = time.Now()
 		}
 		// A quick release's whole test takes less than rateSlack, so it gets only a quarter of that time as slack.
