@@ -57,7 +57,8 @@ func TestOnePlatformCannotSpeakForTheFleet(t *testing.T) {
 
 	op := must(api.OpenOperator(f.dir))
 	defer op.Close()
-	places := must(op.Directory(t.Context()))
+	// The new leader may know the other seats' true places, from before their platforms were frozen.
+	places := slices.DeleteFunc(must(op.Directory(t.Context())), func(p api.Place) bool { return p.Addr != wrong })
 	if len(places) != len(own) || slices.ContainsFunc(places, func(p api.Place) bool { return !slices.Contains(own, fmt.Sprint(p.Seat)) }) {
 		t.Errorf("the platform of seats %v made this directory: %v", own, places)
 	}

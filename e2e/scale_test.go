@@ -37,6 +37,68 @@ var simulated = flag.Int("platforms", 0, "one-seat platforms to simulate in Test
 
 var cached = flag.Bool("cached", false, "the simulated platforms have every binary already, as after a power cut")
 
+// realSeats is how many seats of a largeFleet have a node.
+const realSeats = 6
+
+// A largeFleet has the simulated platforms' seats too.
+type largeFleet struct {
+	*fleet
+	op    *api.Operator
+	seats int
+}
+
+func startLargeFleet(t *testing.T) largeFleet {
+	f := largeFleet{fleet: startFleet(t, realSeats, func(top *topology.Topology) { top.Controller.Drain = 0 }), seats: realSeats + *simulated}
+	f.op = must(api.OpenOperator(f.dir))
+	t.Cleanup(f.op.Close)
+	must(f.op.SetSeats(t.Context(), api.SeatOrder{Action: api.Add, Seats: f.added()}))
+
+	// Real gateways would dial simulated seats, which have no nodes.
+	for _, p := range f.processes(mtls.Gateway) {
+		f.kill(p.Name)
+		var cfg gateway.Config
+		ok(t, config.Load(f.Config(p.Name), &cfg))
+		control := api.NewGatewayClient(f.op.Config.Logs, must(mtls.Load(cfg.TLS)))
+		go func() {
+			for sleep.For(t.Context(), servertiming.GatewayReport) == nil {
+				control.Report(t.Context(), api.Report{Reached: manifest.FirstSeats(f.seats)})
+			}
+		}()
+	}
+	return f
+}
+
+func (f largeFleet) added() []attest.Seat {
+	return manifest.FirstSeats(f.seats).Without(manifest.FirstSeats(realSeats)).Seats()
+}
+
+// approveAll is refused until enough of the added seats are well.
+func (f largeFleet) approveAll(ctx context.Context) {
+	f.op.Amend(ctx, api.AddSeats("", f.added()).Apply)
+}
+
+func (f largeFleet) startPlatforms() (children []*child) {
+	const perProcess = 2500
+	for first := realSeats; first < f.seats; first += perProcess {
+		cmd := exec.Command(os.Args[0], "-test.run=^TestSimulatedPlatforms$", "-test.timeout=1h", fmt.Sprint("-cached=", *cached))
+		cmd.Env = append(os.Environ(), "BLINDLOT_BIN="+bin, "SIMULATE_IN="+f.dir, fmt.Sprint("SIMULATE_SEATS=", first, " ", min(perProcess, f.seats-first)), "TMPDIR="+f.t.TempDir())
+		children = append(children, spawn(f.t, cmd, f.Path("logs", fmt.Sprint("simulated-", first, ".log"))))
+	}
+	return children
+}
+
+// simulatedIdentities returns a way to certify machines of the fleet in SIMULATE_IN, which trust what one of its own does.
+func simulatedIdentities(t *testing.T, like mtls.Files) func(mtls.Holder) *mtls.Identity {
+	pair := must(os.ReadFile(string(provision.Folder(os.Getenv("SIMULATE_IN")).Secret(provision.Operator, "ca.pem"))))
+	authority, material := must(authority.Parse(pair, pair)), must(like.Read())
+	return func(h mtls.Holder) *mtls.Identity {
+		var err error
+		material.Cert, material.Key, err = authority.IssueTo(h, 2*time.Hour)
+		ok(t, err)
+		return must(mtls.New(material))
+	}
+}
+
 // The real log replicas, under simulated one-seat platforms. Each has its own certificate, connections
 // and mirror, uses the real client, fetches the real binary and takes 10 s to restart. No seat is ever
 // unwell. The fleet comes up, loses its leader, and is rolled out while it loses another.
@@ -46,33 +108,8 @@ func TestTheControllerAtScale(t *testing.T) {
 	if *simulated == 0 {
 		t.Skip("give -platforms")
 	}
-	const real, perProcess = 6, 2500
-	seats := real + *simulated
-	f := startFleet(t, real, func(top *topology.Topology) { top.Controller.Drain = 0 })
-	op := must(api.OpenOperator(f.dir))
-	defer op.Close()
-	all := manifest.FirstSeats(seats)
-	added := all.Without(manifest.FirstSeats(real)).Seats()
-	must(op.SetSeats(t.Context(), api.SeatOrder{Action: api.Add, Seats: added}))
-
-	// Real gateways would dial simulated seats, which have no nodes.
-	for _, p := range f.processes(mtls.Gateway) {
-		f.kill(p.Name)
-		var cfg gateway.Config
-		ok(t, config.Load(f.Config(p.Name), &cfg))
-		control := api.NewClient(op.Config.Logs, must(mtls.Load(cfg.TLS)))
-		go func() {
-			for sleep.For(t.Context(), servertiming.GatewayReport) == nil {
-				control.Report(t.Context(), api.Report{Reached: all})
-			}
-		}()
-	}
-	var children []*child
-	for first := real; first < seats; first += perProcess {
-		cmd := exec.Command(os.Args[0], "-test.run=^TestSimulatedPlatforms$", "-test.timeout=1h", fmt.Sprint("-cached=", *cached))
-		cmd.Env = append(os.Environ(), "BLINDLOT_BIN="+bin, "SIMULATE_IN="+f.dir, fmt.Sprint("SIMULATE_SEATS=", first, " ", min(perProcess, seats-first)), "TMPDIR="+t.TempDir())
-		children = append(children, spawn(t, cmd, f.Path("logs", fmt.Sprint("simulated-", first, ".log"))))
-	}
+	f := startLargeFleet(t)
+	children, op, seats := f.startPlatforms(), f.op, f.seats
 
 	watch := func(what string, done func(api.Status, time.Duration) bool) (least int) {
 		logs, began := f.processes(mtls.Log), time.Now()
@@ -106,7 +143,7 @@ func TestTheControllerAtScale(t *testing.T) {
 		return func(_ api.Status, since time.Duration) bool { return since > d }
 	}
 	watch("coming up", func(s api.Status, _ time.Duration) bool {
-		op.Amend(t.Context(), api.AddSeats("", added).Apply) // refused until enough are well
+		f.approveAll(t.Context())
 		return s.Live == seats
 	})
 	least := watch("steady", lasting(30*time.Second))
@@ -115,7 +152,7 @@ func TestTheControllerAtScale(t *testing.T) {
 	for _, c := range children {
 		ok(t, c.Process.Signal(syscall.SIGUSR1))
 	}
-	least = min(least, watch("until a new leader has heard all", func(api.Status, time.Duration) bool {
+	least = min(least, watch("until a new leader has answered all", func(api.Status, time.Duration) bool {
 		return len(must(filepath.Glob(f.Path("answered-*")))) == len(children)
 	}))
 	least = min(least, watch("after the leader's death", lasting(30*time.Second)))
@@ -156,18 +193,14 @@ func TestSimulatedPlatforms(t *testing.T) {
 	folder, dir := provision.Folder(os.Getenv("SIMULATE_IN")), t.TempDir()
 	var cfg platform.Config
 	ok(t, config.Load(folder.Config("platform-1"), &cfg))
-	pair := must(os.ReadFile(string(folder.Secret(provision.Operator, "ca.pem"))))
-	authority, material := must(authority.Parse(pair, pair)), must(cfg.TLS.Read())
+	issue := simulatedIdentities(t, cfg.TLS)
 	counting, stop := signal.NotifyContext(t.Context(), syscall.SIGUSR1)
 	defer stop()
 	var wg, unanswered sync.WaitGroup
 	unanswered.Add(n)
 	for seat := first; seat < first+n; seat++ {
 		name := fmt.Sprint("simulated-", seat)
-		var err error
-		material.Cert, material.Key, err = authority.IssueTo(mtls.Holder{Peer: mtls.Peer{Role: mtls.Platform, Name: name}, Seats: []uint32{uint32(seat)}}, 2*time.Hour)
-		ok(t, err)
-		id := must(mtls.New(material))
+		id := issue(mtls.Holder{Peer: mtls.Peer{Role: mtls.Platform, Name: name}, Seats: []uint32{uint32(seat)}})
 		control, env := api.NewPlatformClient(cfg.Mirror.Logs, id), serve.NewEnv(name)
 		env.Log = slog.New(slog.DiscardHandler)
 		log := must(mirror.NewSparing(cfg.Mirror, id, control.HTTP(), config.Path(filepath.Join(dir, name)), env))

@@ -99,6 +99,10 @@ func economize(ctx context.Context, role mtls.Role) {
 		relay.Tune(ctx)
 		return
 	}
+	if role == mtls.Log {
+		collector.TuneForMemory(ctx)
+		return
+	}
 	collector.Tune(ctx)
 	switch role {
 	case mtls.Gateway:

@@ -89,7 +89,7 @@ func (b *binaries) get(w http.ResponseWriter, r *http.Request, places chan struc
 		respond.Problem(w, err)
 		return
 	}
-	api.SendBinary(w, b.path(d), places)
+	api.SendBinary(w, r, b.path(d), places)
 }
 
 // holds reports whether the binary is here and sound.

@@ -35,6 +35,8 @@ type controller struct {
 	askReleases func(context.Context, map[mtls.Peer]string) map[string]bool
 	// peerClocks asks the other replicas for the time.
 	peerClocks func(context.Context) []time.Time
+	roll       roll
+	referral   []byte
 	evictions  atomic.Int64
 	leader     atomic.Pointer[leader] // nil unless this replica leads
 	// reread is the policy of the config as it is now, or nil until that has been read again.
@@ -74,7 +76,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return err
 	}
 	c := &controller{
-		cfg: cfg, env: env, firstRoot: root, nameSeal: seal,
+		cfg: cfg, env: env, firstRoot: root, nameSeal: seal, referral: referral(cfg.Peers),
 		keys:     newPublicKeys(cfg.Controller, id, env.Log),
 		binaries: newBinaries(binariesDir(cfg)),
 	}

@@ -19,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -27,8 +28,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
-// stepEvery is also the least time between two manifests that no order caused.
-const stepEvery = 100 * time.Millisecond
+// stepEvery is also the least time between two manifests that no order caused. A large fleet skips most steps while it is at rest.
+const stepEvery = health.LeastGap
 
 type app struct {
 	http.Handler
@@ -38,8 +39,12 @@ type app struct {
 // A leader is the controller during one term. One goroutine changes its state.
 type leader struct {
 	*controller
-	term  log.Term
-	watch *watch
+	term log.Term
+	// number is the Term of its orders.
+	number uint64
+	// unannounced says that some platforms have yet to be sent their changed orders.
+	unannounced bool
+	watch       *watch
 	// shards and upgrade are what this leader has heard of the ledger.
 	shards  shardWatch
 	upgrade upgradeWatch
@@ -100,16 +105,16 @@ func (l *leader) run(ctx context.Context) error {
 	memo.SetLogReplicas(s.manifest, l.term.Replicas())
 	// The last leader's final entries may never have been cosigned. A manifest
 	// on top of them is, so an order that is repeated can be acknowledged.
-	if err := l.commit(ctx, l.newDraft(s), true); err != nil {
+	first := l.newDraft(s)
+	if err := l.commit(ctx, first, true); err != nil {
 		return err
 	}
-	l.watch = newWatch() // nobody could call until now, so the fleet has not been silent
-	l.judge(s)
+	l.number = first.logSize + 1
 	l.term.Require(log.Readers{
 		Check:     func(s log.Signing) error { return CheckSigning(l.root.Load(), s) },
 		Witnesses: func() []checkpoint.WitnessKey { return l.root.Load().Witnesses },
 	})
-	l.leader.Store(l)
+	l.takeOver(first.state)
 	defer l.leader.Store(nil)
 	// This goroutine may be waiting for a disk that hangs, and callers must then look elsewhere.
 	defer context.AfterFunc(ctx, func() { l.leader.CompareAndSwap(l, nil) })()
@@ -130,7 +135,12 @@ func (l *leader) run(ctx context.Context) error {
 		case o := <-l.orders:
 			err = l.obey(ctx, o)
 		case <-tick.C:
-			err = l.step(ctx)
+			if l.unannounced {
+				l.announce(l.state.Load())
+			}
+			if l.watch.isDue() {
+				err = l.step(ctx)
+			}
 		}
 	}
 	return err
@@ -255,7 +265,11 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 		if err := l.term.Append(ctx, entries, d.encoded.fleet); err != nil {
 			return err
 		}
-		defer l.watch.announce(d.state)
+		if lives.In(d.manifest).Required { // so the fleet can no longer go back to release 3c689641
+			l.term.AllowPatches()
+		}
+		defer l.watch.stir()
+		defer l.announce(d.state)
 	}
 	l.state.Store(d.state)
 	if !bytes.Equal(d.encoded.fleet, before.fleet) {

@@ -25,6 +25,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
@@ -36,6 +37,7 @@ type memoryTerm struct {
 	state   []byte
 	// replaced says that the other replicas have elected another leader.
 	replaced atomic.Bool
+	patches  atomic.Bool
 	required func(log.Signing) error
 }
 
@@ -47,6 +49,7 @@ func (m *memoryTerm) Entry(i uint64) ([]byte, error) {
 }
 func (m *memoryTerm) State() []byte         { m.mu.Lock(); defer m.mu.Unlock(); return m.state }
 func (m *memoryTerm) Replicas() []byte      { return nil }
+func (m *memoryTerm) AllowPatches()         { m.patches.Store(true) }
 func (m *memoryTerm) Outheard() bool        { return false }
 func (m *memoryTerm) Witnessed() time.Time  { return time.Now() }
 func (m *memoryTerm) Require(r log.Readers) { m.required = r.Check }
@@ -215,4 +218,15 @@ func TestAWallClockThatStepsBackDelaysNoDrain(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheStateIsPatchedOnlyOnceTheUpgradeHasEnded(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t, 10, time.Now, func(m *manifest.Manifest) { lives.Set(m, lives.Record{Required: ended}) })
+			if got := b.term.(*memoryTerm).patches.Load(); got != ended {
+				t.Errorf("the upgrade has ended: %v; patches are allowed: %v", ended, got)
+			}
+		})
+	}
 }

@@ -53,6 +53,9 @@ func (w *shardWatch) shard(id uint16) *founding.Shard {
 
 // replica takes a ledger replica's report.
 func (l *leader) replica(r *http.Request, report founding.Report) (founding.Answer, error) {
+	if report.State != founding.Voting {
+		l.watch.stir()
+	}
 	return l.hearReplica(l.state.Load().manifest, mtls.Caller(r).Name, report)
 }
 

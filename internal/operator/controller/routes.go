@@ -7,6 +7,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/respond"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -45,6 +46,24 @@ func (c *controller) routes() http.Handler {
 	route("GET", "binaries", c.binaries.list, mtls.Log, mtls.Operator)
 	return mux
 }
+
+// Attend implements log.App.
+func (c *controller) Attend(caller *session.Caller) session.Listener {
+	switch mtls.PeerOf(*caller.TLS()).Role {
+	case mtls.Platform:
+		return &platformSession{caller, c, platformOf(&http.Request{TLS: caller.TLS()})}
+	case mtls.Gateway:
+		return &gatewaySession{Caller: caller, controller: c}
+	default:
+		return otherSession{}
+	}
+}
+
+// An otherSession is that of a role which has no notices to send.
+type otherSession struct{}
+
+func (otherSession) Hear([]byte) error { return problem.Forbidden }
+func (otherSession) Leave()            {}
 
 func (c *controller) serveBinary(w http.ResponseWriter, r *http.Request) {
 	switch {

@@ -1,35 +1,47 @@
 package controller
 
 import (
-	"encoding/binary"
-	"hash/fnv"
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/pool"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // A watch is a leader's side of its talk with platforms and gateways.
 type watch struct {
 	picture atomic.Pointer[health.Picture]
 
-	mu    sync.Mutex
-	table *health.Table
-	// held lists the heartbeats whose reply waits for new orders.
-	held   map[*api.Heartbeat]chan struct{}
-	wholes map[scope]wholeDirectory
+	mu        sync.Mutex
+	table     *health.Table
+	listeners map[string]*listener // by platform
+	held      map[*heldReply]bool
+	wholes    map[scope]wholeDirectory
 }
 
 func newWatch() *watch {
-	return &watch{table: health.New(time.Now()), held: map[*api.Heartbeat]chan struct{}{}, wholes: map[scope]wholeDirectory{}}
+	return &watch{table: health.New(time.Now()), listeners: map[string]*listener{}, held: map[*heldReply]bool{}, wholes: map[scope]wholeDirectory{}}
+}
+
+// stir has the next steps come soon.
+func (w *watch) stir() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.table.Stir(time.Now())
+}
+
+func (w *watch) isDue() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.table.Due(time.Now())
 }
 
 // judge brings the picture up to date.
@@ -39,83 +51,6 @@ func (l *leader) judge(s *state) {
 	defer w.mu.Unlock()
 	w.table.Atlas, w.table.Outheard = l.policy().atlas(s.fleet.Approved()), l.term.Outheard()
 	w.picture.Store(w.table.JudgePools(time.Now(), s.fleet.Listed(), s.fleet.Members()))
-}
-
-// announce answers the held heartbeats whose orders s has changed.
-func (w *watch) announce(s *state) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for beat, changed := range w.held {
-		if s.tag(beat.Seats) != beat.Known {
-			close(changed)
-			delete(w.held, beat)
-		}
-	}
-}
-
-func (l *leader) heartbeat(r *http.Request, beat api.Heartbeat) (api.Orders, error) {
-	changed := make(chan struct{})
-	l.watch.mu.Lock()
-	l.watch.table.Heartbeat(time.Now(), health.Platform{Name: mtls.Caller(r).Name, Serves: mtls.Seats(r)}, beat)
-	l.watch.held[&beat] = changed
-	l.watch.mu.Unlock()
-	defer func() {
-		l.watch.mu.Lock()
-		defer l.watch.mu.Unlock()
-		delete(l.watch.held, &beat)
-	}()
-
-	if s := l.state.Load(); s.tag(beat.Seats) == beat.Known {
-		select {
-		case <-changed:
-		case <-time.After(min(time.Duration(beat.Wait), health.Interval(len(s.fleet.Seats)))):
-		case <-r.Context().Done():
-			return api.Orders{}, problem.Unavailable
-		case <-l.done:
-			return api.Orders{}, problem.NotLeader
-		}
-	}
-	return l.state.Load().orders(beat.Seats), nil
-}
-
-// orders returns what the given seats must run.
-func (s *state) orders(seats []api.SeatHealth) api.Orders {
-	orders := api.Orders{
-		Run: map[attest.Measurement][]attest.Seat{}, Next: map[attest.Measurement][]attest.Seat{},
-		Root: s.manifest.RootVersion(), Approval: s.approvalSerial(),
-		Tag: s.tag(seats), Interval: config.Duration(health.Interval(len(s.fleet.Seats))),
-	}
-	for _, h := range seats {
-		run, fetch := s.fleet.Duty(h.Seat)
-		if m := s.fleet.Measurement(run); run != 0 {
-			orders.Run[m] = append(orders.Run[m], h.Seat)
-		}
-		if fetch != 0 {
-			orders.Fetch = s.fleet.Measurement(fetch)
-			orders.Next[orders.Fetch] = append(orders.Next[orders.Fetch], h.Seat)
-		}
-	}
-	return orders
-}
-
-// tag returns a digest of those orders that is the same under any leader. It leaves out the trust
-// root and the approval, so that a whole fleet does not learn of a new one in the same instant.
-func (s *state) tag(seats []api.SeatHealth) uint64 {
-	h := fnv.New64a()
-	for _, seat := range seats {
-		var word [8]byte
-		run, fetch := s.fleet.Duty(seat.Seat)
-		binary.BigEndian.PutUint64(word[:], uint64(run)<<32|uint64(fetch))
-		_, _ = h.Write(word[:]) // a hash takes all
-	}
-	return h.Sum64()
-}
-
-func (s *state) approvalSerial() uint32 {
-	if s.manifest.Approval == nil {
-		return 0
-	}
-	return s.manifest.Approval.Serial
 }
 
 func (l *leader) gatewayOf(r *http.Request, says api.Sender) health.Gateway {
@@ -135,13 +70,43 @@ func (l *leader) gatewayOf(r *http.Request, says api.Sender) health.Gateway {
 
 func (l *leader) report(r *http.Request, report api.Report) (api.Doubts, error) {
 	from := l.gatewayOf(r, report.Sender)
-	l.shards.noteGateway(from.Name, report)
+	if l.shards.noteGateway(from.Name, report); len(report.StoppedShards) > 0 {
+		l.watch.stir()
+	}
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()
 	doubts, atlas := l.watch.table.Report(time.Now(), from, report), l.watch.table.Atlas
 	doubts.Directory = scope{region: atlas.Zones[from.Zone]}.version(doubts.Directory, atlas)
 	return doubts, nil
 }
+
+// A gatewaySession is a session.Listener whose notices are reports. Nearly all are the same as the last, which is then not decoded again.
+type gatewaySession struct {
+	*session.Caller
+	controller *controller
+	encoded    []byte
+	last       api.Report
+}
+
+func (s *gatewaySession) Hear(encoded []byte) error {
+	l := s.controller.leader.Load()
+	if l == nil {
+		s.Notify(s.controller.referral)
+		return nil
+	}
+	if s.encoded == nil || !bytes.Equal(encoded, s.encoded) {
+		s.encoded, s.last = encoded, api.Report{}
+		if err := json.Unmarshal(encoded, &s.last); err != nil {
+			return err
+		}
+	}
+	doubts, _ := l.report(&http.Request{TLS: s.TLS()}, s.last) // it takes every report
+	notice, _ := json.Marshal(api.Notice{Doubts: &doubts})     // numbers always encode
+	s.Notify(notice)
+	return nil
+}
+
+func (*gatewaySession) Leave() {}
 
 func (l *leader) source(_ *http.Request, wanted api.Wanted) (api.Source, error) {
 	l.watch.mu.Lock()

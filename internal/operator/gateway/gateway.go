@@ -76,7 +76,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	control := api.NewClient(cfg.Mirror.Logs, id)
+	control := api.NewGatewayClient(cfg.Mirror.Logs, id)
 	control.Zone = cfg.Zone
 	defer control.Close()
 	serve.FollowConfig(env, func(next Config) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 )
 
@@ -13,6 +14,9 @@ import (
 type App interface {
 	// ServeHTTP gets every request under /v1/control/, on every replica.
 	http.Handler
+
+	// Attend is called for each session, on every replica.
+	Attend(*session.Caller) session.Listener
 
 	// Lead is called once this replica leads, and every earlier Append has
 	// either failed for good or is on a majority's disks and cosigned. ctx
@@ -54,6 +58,10 @@ type Term interface {
 	// Require tells the leader how to find out whether readers would accept a replica's checkpoints.
 	// A leader whose own they would refuse gives way to a peer whose they would not.
 	Require(Readers)
+
+	// AllowPatches lets this term's later Appends replicate only what has changed in a large state.
+	// A replica of release 3c689641 stops at such an Append.
+	AllowPatches()
 
 	// Append adds entries to the log and replaces the state, both or neither.
 	// A checkpoint only ever ends at the last entry of an Append. With no

@@ -26,6 +26,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/verify/tiles"
@@ -221,6 +222,8 @@ func (member) Rebuilder([]byte) Rebuilder { return new(counter) }
 
 // replicasMark parts an entry's own content from the Term's Replicas.
 var replicasMark = []byte(" written by ")
+
+func (member) Attend(*session.Caller) session.Listener { return nil }
 
 func (member) ReplicasIn(entry []byte) []byte {
 	_, replicas, _ := bytes.Cut(entry, replicasMark)

@@ -40,7 +40,7 @@ func TestTheFirstDiskFormatOpens(t *testing.T) {
 }
 
 func FuzzMachine(f *testing.F) {
-	command, _ := machine{}.appendCommand([][]byte{[]byte("entry")}, []byte("state"))
+	command, _ := machine{}.appendCommand([][]byte{[]byte("entry")}, []byte("state"), false)
 	f.Add(machine{state: []byte("old")}.marshal(), command)
 	store := &merkle.Store{Dir: f.TempDir()}
 	f.Fuzz(func(t *testing.T, snapshot, command []byte) {

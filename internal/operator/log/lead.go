@@ -129,6 +129,7 @@ type term struct {
 	ctx       context.Context
 	end       context.CancelFunc
 	appending slow.Mutex
+	patches   atomic.Bool
 }
 
 func (t *term) Size() uint64  { return uint64(t.tree().Size()) }
@@ -138,12 +139,14 @@ func (t *term) Witnessed() time.Time { return t.view.Load().witnessed() }
 
 func (t *term) Outheard() bool { return t.outheard.Load() }
 
+func (t *term) AllowPatches() { t.patches.Store(true) }
+
 func (t *term) Entry(index uint64) ([]byte, error) { return t.store.Entry(t.ctx, t.tree(), index) }
 
 func (t *term) Append(ctx context.Context, entries [][]byte, state []byte) error {
 	t.appending.Lock()
 	defer t.appending.Unlock()
-	command, err := t.view.Load().appendCommand(entries, state)
+	command, err := t.view.Load().appendCommand(entries, state, t.patches.Load())
 	if err != nil {
 		return err
 	}

@@ -67,9 +67,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env, app App) error {
 		g, running := errgroup.WithContext(context.WithoutCancel(ctx))
 		spawn := func(f func(context.Context)) { g.Go(func() error { f(running); return nil }) }
 		g.Go(func() error { return r.loop(running) })
-		g.Go(func() error {
-			return serve.HTTP(running, cfg.Listen, PaceHandshakes(id.ServerConfig()), r.handler(running, app))
-		})
+		g.Go(func() error { return r.listen(running, id, app) })
 		for _, l := range r.links {
 			spawn(func(ctx context.Context) { l.run(ctx, l.bulk) })
 			spawn(func(ctx context.Context) { l.run(ctx, l.control) })

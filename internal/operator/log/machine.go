@@ -2,6 +2,7 @@ package log
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -29,19 +30,29 @@ const (
 	commandEntries    = 1 // an entry bundle
 	commandState      = 2 // the App's state, then an entry bundle
 	commandCheckpoint = 3 // a cosigned note
+	commandPatch      = 4 // a patch of the App's state, then an entry bundle
 )
 
-var errFormat = fmt.Errorf("malformed, or not of format version %d", machineVersion)
+var (
+	errFormat     = fmt.Errorf("malformed, or not of format version %d", machineVersion)
+	errOtherState = errors.New("it patches a state that this replica does not have: empty its data folder")
+)
 
 // appendCommand returns the command that adds entries to m and sets its state.
-func (m machine) appendCommand(entries [][]byte, state []byte) ([]byte, error) {
+func (m machine) appendCommand(entries [][]byte, state []byte, mayPatch bool) ([]byte, error) {
 	if len(entries) > MaxEntries || len(state) > MaxStateSize {
 		return nil, fmt.Errorf("one append takes at most %d entries and %d bytes of state", MaxEntries, MaxStateSize)
 	}
 	command := []byte{machineVersion, commandEntries}
 	if !bytes.Equal(state, m.state) {
-		b := cryptobyte.NewBuilder([]byte{machineVersion, commandState})
-		codec.AddBlob(b, state)
+		kind, blob := byte(commandState), state
+		if mayPatch && len(state) >= leastPatched {
+			if patch := diff(m.state, state); len(patch) < len(state) {
+				kind, blob = commandPatch, patch
+			}
+		}
+		b := cryptobyte.NewBuilder([]byte{machineVersion, kind})
+		codec.AddBlob(b, blob)
 		command = b.BytesOrPanic()
 	}
 	for _, e := range entries {
@@ -58,8 +69,8 @@ func checkpointCommand(note []byte) []byte {
 
 // A command is a Raft entry's data, parsed.
 type command struct {
-	kind        uint8 // zero if it does nothing
-	state, note []byte
+	kind        uint8  // zero if it does nothing
+	state, note []byte // state may be a patch
 	entries     [][]byte
 }
 
@@ -73,7 +84,7 @@ func parseCommand(data cryptobyte.String) (c command, err error) {
 	case c.kind == commandCheckpoint:
 		c.note = data
 		return c, nil
-	case c.kind == commandEntries, c.kind == commandState && codec.ReadBlob(&data, &c.state):
+	case c.kind == commandEntries, (c.kind == commandState || c.kind == commandPatch) && codec.ReadBlob(&data, &c.state):
 		c.entries, err = tiles.SplitBundle(data)
 		return c, err
 	}
@@ -90,6 +101,10 @@ func (m machine) apply(store *merkle.Store, data []byte) (machine, error) {
 		return m.publish(c.note)
 	case c.kind == commandState:
 		m.state = c.state
+	case c.kind == commandPatch:
+		if m.state, err = applyPatch(m.state, c.state); err != nil {
+			return m, err
+		}
 	}
 	m.tree, err = store.Append(m.tree, c.entries)
 	return m, err

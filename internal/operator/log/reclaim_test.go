@@ -138,7 +138,7 @@ func TestEntriesThatTwoDisksLoseComeBackFromTheWitnesses(t *testing.T) {
 
 // addTail gives a stopped replica entries that no other has, as a leader that was cut off has them.
 func (c *cluster) addTail(replica, entries int) {
-	command, err := machine{}.appendCommand(slices.Repeat([][]byte{[]byte("never committed")}, entries), []byte("its state"))
+	command, err := machine{}.appendCommand(slices.Repeat([][]byte{[]byte("never committed")}, entries), []byte("its state"), false)
 	ok(c.t, err)
 	c.rewrite(replica, func(d *consensus.Disk) {
 		last := consensus.PositionOf(d.Snapshot.GetMetadata())

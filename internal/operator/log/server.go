@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/respond"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -26,6 +29,16 @@ const (
 	// unconfirmedHeader is set beside staleHeader if the replica has a leader, and lacks only the witnesses' word.
 	unconfirmedHeader = "Blindlot-Unconfirmed"
 )
+
+// listen takes HTTP and sessions until ctx ends.
+func (r *replica) listen(ctx context.Context, id *mtls.Identity, app App) error {
+	config, h := PaceHandshakes(id.ServerConfig()), r.handler(ctx, app)
+	config.NextProtos = []string{session.Protocol}
+	sessions := &session.Server{Admit: config.VerifyConnection, Handler: h, Attend: func(caller *session.Caller) session.Listener {
+		return countedListener{app.Attend(caller), r.vitals, mtls.PeerOf(*caller.TLS())}
+	}}
+	return serve.Links(ctx, r.cfg.Listen, config, h, func(conn *tls.Conn) { sessions.Accept(ctx, conn) })
+}
 
 // handler returns the replica's HTTP interface. Its requests end with ctx.
 func (r *replica) handler(ctx context.Context, app App) http.Handler {

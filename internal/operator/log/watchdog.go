@@ -15,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
@@ -61,12 +62,27 @@ func mark(at *atomic.Pointer[time.Time]) { at.Store(new(time.Now())) }
 // countCallers returns h, with each caller noted.
 func (v *vitals) countCallers(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		caller := mtls.Caller(req)
-		v.mu.Lock()
-		v.callers[caller] = time.Now()
-		v.mu.Unlock()
+		v.noteCaller(mtls.Caller(req))
 		h.ServeHTTP(w, req)
 	})
+}
+
+// A countedListener is countCallers for a session's notices.
+type countedListener struct {
+	session.Listener
+	vitals *vitals
+	caller mtls.Peer
+}
+
+func (l countedListener) Hear(notice []byte) error {
+	l.vitals.noteCaller(l.caller)
+	return l.Listener.Hear(notice)
+}
+
+func (v *vitals) noteCaller(caller mtls.Peer) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.callers[caller] = time.Now()
 }
 
 func (r *replica) hung() bool { return time.Since(*r.vitals.turned.Load()) > r.pace.stretch(hungAfter) }
@@ -84,8 +100,7 @@ func (r *replica) sickness() error {
 
 // A standing is how well a replica would lead.
 type standing struct {
-	// Gateways and Platforms count those that have called lately. Platforms call a follower only
-	// while they cannot reach the leader.
+	// Gateways and Platforms count those that have called lately.
 	Gateways  int `json:"gateways"`
 	Platforms int `json:"platforms"`
 	// Reporting counts the gateways that have called just now.
@@ -125,6 +140,24 @@ func (v *vitals) standing() (s standing) {
 // two replicas that each hear one kind do not take turns.
 func (s standing) outhears(other standing) bool {
 	return s.Gateways > other.Gateways || s.Gateways == other.Gateways && s.Platforms > 2*other.Platforms
+}
+
+// A streak counts the rounds in a row in which a peer has heard more than the leader.
+type streak struct {
+	rounds int
+	last   standing // the peer's
+}
+
+// next starts again whenever the leader has caught up with the peer's last count. While
+// callers are arriving, a peer that is asked a moment later always hears a few more.
+func (s streak) next(peer, own standing) streak {
+	switch {
+	case !peer.outhears(own):
+		return streak{}
+	case !s.last.outhears(own):
+		return streak{1, peer}
+	}
+	return streak{s.rounds + 1, peer}
 }
 
 // serveStanding answers a leader's watchdog. With the query "witnesses" it has the witnesses cosign
@@ -177,7 +210,7 @@ func (l *leadership) wasPaused() bool {
 }
 
 func (l *leadership) compare(ctx context.Context) {
-	began, outheard := time.Now(), map[*link]int{}
+	began, outheard := time.Now(), map[*link]streak{}
 	for sleep.For(ctx, compareEvery) == nil {
 		if time.Since(*l.vitals.applied.Load()) > idleCommit {
 			_ = l.commit(ctx, l.term, nil) // it fails only when the leadership ends
@@ -209,12 +242,11 @@ func (l *leadership) compare(ctx context.Context) {
 			if l.misfit(s.Signing) != nil && (misfit == nil || own.Witnessed) {
 				continue
 			}
-			outheard[peer]++
 			// Callers take a while to find a new leader.
-			if err != nil || !s.outhears(own) || time.Since(began) < callerMemory {
-				outheard[peer] = 0
+			if outheard[peer] = outheard[peer].next(s, own); err != nil || time.Since(began) < callerMemory {
+				delete(outheard, peer)
 			}
-			if own.Witnessed && outheard[peer] >= outheardRounds {
+			if own.Witnessed && outheard[peer].rounds >= outheardRounds {
 				s, _ = peer.standing(ctx, true) // no answer leaves it unwitnessed
 			}
 			// An empty peer of a log that has entries is merely behind.

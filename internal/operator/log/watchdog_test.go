@@ -283,3 +283,14 @@ func TestFiveReplicasBearALossAndAnEmptyDiskTogether(t *testing.T) {
 		c.audit(0, 1, 2, 3, 4)
 	})
 }
+
+func TestAPeerThatIsOnlyAMomentAheadDoesNotOuthearTheLeader(t *testing.T) {
+	var arriving, missed streak
+	for round := 1; round <= outheardRounds; round++ {
+		arriving = arriving.next(standing{Gateways: 50*round + 2}, standing{Gateways: 50 * round})
+		missed = missed.next(standing{Gateways: 3}, standing{Gateways: 2})
+	}
+	if arriving.rounds != 1 || missed.rounds != outheardRounds {
+		t.Errorf("%d rounds while gateways arrive, and %d while the leader misses one", arriving.rounds, missed.rounds)
+	}
+}

@@ -54,7 +54,7 @@ func TestATrialEndsWhileNoControllerAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		orders := map[attest.Seat]attest.Measurement{1: {'B'}}
 		// A port that cannot be parsed fails at once, with no use of the network.
-		p := &Platform{controller: api.NewClient([]serve.Endpoint{{Name: "log", Addr: "127.0.0.1:none"}}, id), releases: &releases{}}
+		p := &Platform{controller: api.NewPlatformClient([]serve.Endpoint{{Name: "log", Addr: "127.0.0.1:none"}}, id), releases: &releases{}}
 		p.seats = []*seat{{status: api.SeatHealth{Seat: 1, Running: orders[1], Ready: true}}}
 		p.cfg.DataDir = config.Path(t.TempDir())
 		p.saveOrders(map[attest.Seat]attest.Measurement{1: {'A'}})

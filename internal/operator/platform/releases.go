@@ -156,7 +156,7 @@ func (r *releases) send(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	_, binary := r.paths(m)
-	api.SendBinary(w, binary, r.sending)
+	api.SendBinary(w, req, binary, r.sending)
 }
 
 // recheck makes the next use of image check its files, and fetch them again if

@@ -16,9 +16,9 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
 // A Client calls the controller. It carries out an order once, however many copies arrive, so a call tries
@@ -27,11 +27,13 @@ type Client struct {
 	// Zone is the one that a gateway says it stands in. Set it before the first call.
 	Zone string
 
-	logs      []serve.Endpoint
-	http      *http.Client
-	platforms *http.Client // only a platform's client has one
-	known     replicas     // logs, and any that they have referred to
-	leader    atomic.Int64 // index in known of the replica to try first
+	logs     []serve.Endpoint
+	http     *http.Client
+	sessions *session.Transport // under http, in a platform's or a gateway's client
+	// Only a platform's client has these. They fetch releases from other platforms, and from the replicas.
+	platforms, binaries *http.Client
+	known               replicas     // logs, and any that they have referred to
+	leader              atomic.Int64 // index in known of the replica to try first
 
 	toldDirectory atomic.Pointer[toldVersion]
 	heldDirectory uint64 // the version that DirectoryChanges has reached
@@ -42,8 +44,17 @@ func NewClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
 	return &Client{logs: logs, known: replicas{list: slices.Clone(logs)}, http: id.HTTPClient(mtls.Log)}
 }
 
-// Close drops idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) over(sessions *session.Transport) *Client {
+	c.sessions, c.http.Transport = sessions, sessions
+	return c
+}
+
+// Close drops sessions and idle connections.
+func (c *Client) Close() {
+	if c.http.CloseIdleConnections(); c.sessions != nil {
+		c.sessions.Close()
+	}
+}
 
 // How long one replica may take. An order waits for the witnesses.
 const (
@@ -54,26 +65,15 @@ const (
 	nextReplicaAfter = 500 * time.Millisecond
 )
 
-// Report tells every replica which seats a gateway reaches, and returns the leader's reply. Asking
-// them in turn would make a new leader wait for the time-out of a silent one.
-func (c *Client) Report(ctx context.Context, r Report) (Doubts, error) {
-	r.Zone = c.Zone
-	doubts, err := tellAll[Doubts](ctx, c, "report", r, servertiming.GatewayReport)
-	if err == nil {
-		c.toldDirectory.Store(&toldVersion{doubts.Directory, time.Now()})
-	}
-	return doubts, err
-}
-
-// tellAll makes a call at every replica, and returns the leader's reply if that comes within wait.
-func tellAll[Reply any](ctx context.Context, c *Client, name string, request any, wait time.Duration) (none Reply, _ error) {
+// tellAll tells every replica, and returns the leader's reply if that comes within wait.
+func tellAll[Reply any](c *Client, wait time.Duration, tell func(serve.Endpoint) (Reply, error)) (none Reply, _ error) {
 	replicas, replies := c.known.all(), make(chan *Reply)
 	gone := make(chan struct{})
 	defer close(gone)
 	for i, at := range replicas {
 		go func() {
 			var reply *Reply
-			said, err := callAt[Reply](ctx, c, at, name, request, readPatience)
+			said, err := tell(at)
 			if err == nil {
 				c.leader.Store(int64(i))
 				reply = &said

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -27,6 +28,11 @@ const (
 	stallPatience = 20 * time.Second
 	stallUnit     = 256 << 10
 )
+
+// readyHeader tells a caller on a session to ask for the binary again, on a connection of its own.
+const readyHeader = "Blindlot-Binary-Ready"
+
+var errReady = errors.New("the binary does not fit in a session")
 
 // Wanted asks the controller where a platform of some zone can get a release.
 type Wanted struct {
@@ -44,7 +50,8 @@ type Source struct {
 
 // SendBinary answers a request with the file at path, if places is nil or has room. A server that
 // shared its link among all who ask would finish for none of them, and a queue would outlast their patience.
-func SendBinary(w http.ResponseWriter, path string, places chan struct{}) {
+// Over a session it only says whether it would, so that a platform that is refused has cost no handshake.
+func SendBinary(w http.ResponseWriter, r *http.Request, path string, places chan struct{}) {
 	f, err := os.Open(path)
 	if err != nil {
 		respond.Problem(w, problem.New(problem.NotFound, "this server does not hold that binary"))
@@ -59,6 +66,10 @@ func SendBinary(w http.ResponseWriter, path string, places chan struct{}) {
 			respond.Problem(w, problem.New(problem.Overloaded, "this server is sending other binaries"))
 			return
 		}
+	}
+	if session.Carries(r) {
+		w.Header().Set(readyHeader, "1")
+		return
 	}
 	for err == nil { // the caller checks the digest, so a failure needs no report
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallPatience))
@@ -98,6 +109,10 @@ func (c *Client) Binary(ctx context.Context, digest Digest, store func(io.Reader
 	rand.Shuffle(last, func(i, j int) { order[i], order[j] = order[j], order[i] })
 	for _, at := range order {
 		err := download(ctx, c.http, at.URL(Prefix+binaryPath(digest)), digest, store)
+		if errors.Is(err, errReady) && c.binaries != nil {
+			err = download(ctx, c.binaries, at.URL(Prefix+binaryPath(digest)), digest, store)
+			c.binaries.CloseIdleConnections()
+		}
 		if err == nil || errors.Is(err, problem.Overloaded) {
 			return err
 		}
@@ -117,6 +132,9 @@ func download(ctx context.Context, client *http.Client, url string, digest Diges
 		return err
 	}
 	defer resp.Body.Close()
+	if resp.Header.Get(readyHeader) != "" {
+		return errReady
+	}
 	return store(Checked(progress{resp.Body, stall}, digest))
 }
 

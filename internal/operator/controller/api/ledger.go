@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/founding"
+	"larchmere.example/blindlot/internal/server/serve"
 )
 
 // LedgerStatus is the leader's picture of the ledger.
@@ -60,5 +61,7 @@ func (c *Client) FoundLives(ctx context.Context) (silent []string, err error) {
 
 // ReportReplica tells every replica of the log what a ledger replica is doing, and returns the leader's reply.
 func (c *Client) ReportReplica(ctx context.Context, r founding.Report) (founding.Answer, error) {
-	return tellAll[founding.Answer](ctx, c, "replica", r, founding.ReportEvery)
+	return tellAll(c, founding.ReportEvery, func(at serve.Endpoint) (founding.Answer, error) {
+		return callAt[founding.Answer](ctx, c, at, "replica", r, readPatience)
+	})
 }

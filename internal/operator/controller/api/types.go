@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -30,8 +31,8 @@ type Heartbeat struct {
 	Seats []SeatHealth `json:"seats"`
 	// Port is where, on its seats' host, the platform gives other platforms the releases that it runs.
 	Port uint16 `json:"port,omitempty"`
-	// Known is the Tag of the orders that the platform has. The controller holds its reply until
-	// they change, for at most Wait.
+	// Known is the Tag of the orders that the platform has. If the heartbeat is a request, the
+	// controller holds its reply until they change, for at most Wait.
 	Known uint64          `json:"known,omitempty"`
 	Wait  config.Duration `json:"wait,omitempty"`
 }
@@ -125,6 +126,17 @@ type Orders struct {
 	// bring no news.
 	Tag      uint64          `json:"tag,omitempty"`
 	Interval config.Duration `json:"interval,omitempty"`
+	// Term is higher for each later leader: it is the log's size once that had logged its first manifest. Release 3c689641 leaves it out.
+	Term uint64 `json:"term,omitempty"`
+}
+
+// A Notice is what a replica sends on a session: one for each heartbeat or report, and one whenever a platform's orders change.
+type Notice struct {
+	// The leader sends Orders to a platform, and Doubts to a gateway.
+	Orders *Orders `json:"orders,omitempty"`
+	Doubts *Doubts `json:"doubts,omitempty"`
+	// Any other replica sends Replicas, which is as in Refer.
+	Replicas []serve.Endpoint `json:"replicas,omitempty"`
 }
 
 // A Place says where a seat's node listens.

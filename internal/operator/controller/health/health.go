@@ -8,7 +8,7 @@
 // off themselves, so they are believed only if those of two zones agree, where
 // there are two, and the seat's platform is gone too. A leader that hears fewer gateways
 // than another replica holds silence against nobody. Nothing here is replicated: a new
-// leader starts from an empty Table.
+// leader starts from the heartbeats that its own replica has heard.
 package health
 
 import (
@@ -116,12 +116,14 @@ type Table struct {
 	directory  directory
 	nextSource int // the seat at which Source looks next
 
-	began, judged time.Time
+	began, judged, stirred time.Time
 	// awake is a clock that stops while the leader is paused.
 	awake    time.Duration
 	trends   map[string]*trend // by pool
 	suspects []attest.Seat
-	rounds   int // moves the sample of late platforms
+	// doubts holds the answers to reports, until the next verdict or the next heartbeat with news.
+	doubts map[viewpoint]manifest.Roster
+	rounds int // moves the sample of late platforms
 }
 
 // A trend is what a Table remembers of one pool as a whole.
@@ -156,7 +158,7 @@ type record struct {
 
 // New returns the table of a leader whose term begins now.
 func New(now time.Time) *Table {
-	return &Table{gateways: map[string]report{}, began: now, judged: now, trends: map[string]*trend{}}
+	return &Table{gateways: map[string]report{}, began: now, judged: now, stirred: now, trends: map[string]*trend{}, doubts: map[viewpoint]manifest.Roster{}}
 }
 
 // A Platform is the sender of a heartbeat, as its certificate describes it.
@@ -183,8 +185,12 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 			h.Guest = nil
 		}
 		t.notePlace(r, api.Place{Seat: h.Seat, Addr: h.Addr, Zone: beat.Zone})
+		if isNews(r.SeatHealth, h) || t.overdue(now, r) {
+			t.stirred = later(now, t.stirred)
+			clear(t.doubts)
+		}
 		if h.Running != r.Running || !h.Ready && r.Ready {
-			r.up, r.since = false, now
+			r.up, r.since = false, later(now, t.began)
 		}
 		if !r.heardAt.IsZero() && (h.Running != r.Running || h.Ready != r.Ready || h.Crashes != r.Crashes) {
 			r.changedAt = now
@@ -194,6 +200,13 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 		}
 		r.SeatHealth, r.platform, r.zone, r.certified = h, from.Name, beat.Zone, certified
 		r.port, r.heardAt, r.awakeAt, r.quiet = beat.Port, now, t.awake, 0
+	}
+}
+
+// Recall is Heartbeat for one that this replica heard before it led. It ignores one whose successor is overdue.
+func (t *Table) Recall(now, heardAt time.Time, from Platform, beat api.Heartbeat) {
+	if !t.overdue(now, &record{heardAt: heardAt}) {
+		t.Heartbeat(heardAt, from, beat)
 	}
 }
 
@@ -241,7 +254,7 @@ func (t *Table) Source(now time.Time, wanted api.Wanted) api.Source {
 }
 
 // Judge returns the verdict on a fleet that has one item of listed for each seat, which is true
-// if the manifest lets phones use that seat. Call it, or JudgePools, several times a second.
+// if the manifest lets phones use that seat. Call it, or JudgePools, whenever that is Due.
 func (t *Table) Judge(now time.Time, listed []bool) *Picture {
 	return t.JudgePools(now, listed, map[string][]attest.Seat{"": manifest.FirstSeats(len(listed)).Seats()})
 }
@@ -319,6 +332,13 @@ func (t *Table) starting(now time.Time, pool *trend, seats []attest.Seat, listed
 		pool.startsUntil = now.Add(settleTime)
 	}
 	return now.Before(pool.startsUntil)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // most reports whether ok holds for at least half of the listed seats, or of all if none is listed.

@@ -18,8 +18,9 @@ func (t *Table) JudgePools(now time.Time, listed []bool, pools map[string][]atte
 		t.seats = append(t.seats, record{awakeAt: t.awake, since: now})
 	}
 	// A leader that was itself paused has heard nothing meanwhile.
-	elapsed := min(now.Sub(t.judged), api.LeastInterval)
+	elapsed := min(now.Sub(t.judged), max(api.LeastInterval, 2*t.restGap()))
 	t.judged, t.awake, t.suspects = now, t.awake+elapsed, nil
+	clear(t.doubts)
 
 	whole := &Picture{pools: map[string]Picture{}}
 	for name, seats := range pools {

@@ -52,19 +52,38 @@ type report struct {
 // Report notes which seats a gateway reaches, and returns those that it should look at again.
 // Gateways probe idle links seldom, so it is the first doubt about a seat that makes them all try.
 func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
+	if last := t.gateways[from.Name]; last.reached != r.Reached || last.spends == r.NoLedger {
+		t.stirred = now
+	}
 	t.gateways[from.Name] = report{r.Reached, from.Zone, from.OnlyZone, now, !r.NoLedger}
+	key := viewpoint{r.Reached, t.Atlas.Zones[from.Zone]}
+	doubts, known := t.doubts[key]
+	if !known {
+		doubts = t.doubtsFrom(now, key)
+		t.doubts[key] = doubts
+	}
+	return api.Doubts{Seats: doubts, Directory: t.directory.version}
+}
+
+// A viewpoint is all that a gateway's doubts depend on. Most gateways of a region share one.
+type viewpoint struct {
+	reached manifest.Roster
+	region  string
+}
+
+func (t *Table) doubtsFrom(now time.Time, v viewpoint) manifest.Roster {
 	var doubts []attest.Seat
 	for _, seat := range t.suspects {
-		if r.Reached.Has(seat) {
+		if v.reached.Has(seat) {
 			doubts = append(doubts, seat)
 		}
 	}
-	for _, seat := range t.all.Without(r.Reached).Seats() {
-		if s := &t.seats[seat]; s.Ready && !t.overdue(now, s) && t.regionOf(seat) == t.Atlas.Zones[from.Zone] {
+	for _, seat := range t.all.Without(v.reached).Seats() {
+		if s := &t.seats[seat]; s.Ready && !t.overdue(now, s) && t.regionOf(seat) == v.region {
 			doubts = append(doubts, seat)
 		}
 	}
-	return api.Doubts{Seats: manifest.NewRoster(doubts...), Directory: t.directory.version}
+	return manifest.NewRoster(doubts...)
 }
 
 // A jury is the reports of one region's gateways at one moment.

@@ -23,6 +23,8 @@ const (
 	maxGarbage  = 512 << 20
 	memoryShare = 16
 
+	leanGarbage, leanPercent = 56 << 20, 20
+
 	// The runtime's defaults: garbage may grow to the size of the live heap, or of minHeap.
 	defaultPercent = 100
 	minHeap        = 4 << 20
@@ -38,10 +40,22 @@ func Tune(ctx context.Context) {
 	if err != nil {
 		return // With no known bound, the runtime's default is the safe one.
 	}
-	adjust(ctx, min(memory/memoryShare, maxGarbage))
+	bound := min(memory/memoryShare, maxGarbage)
+	adjust(ctx, func(live, scanned uint64) int { return percent(live, scanned, bound) })
 }
 
-func adjust(ctx context.Context, bound uint64) {
+// TuneForMemory is Tune for a server that no question waits for, and whose memory is mostly idle connections.
+// It lets leanGarbage gather, or a fifth of the live memory if that is more.
+func TuneForMemory(ctx context.Context) {
+	if os.Getenv("GOGC") == "" {
+		adjust(ctx, func(live, _ uint64) int { return max(leanPercent, int(100*leanGarbage/max(live, minHeap))) })
+	}
+}
+
+// A policy returns the value for GOGC.
+type policy func(live, scanned uint64) int
+
+func adjust(ctx context.Context, p policy) {
 	if ctx.Err() != nil {
 		debug.SetGCPercent(defaultPercent)
 		return
@@ -49,9 +63,9 @@ func adjust(ctx context.Context, bound uint64) {
 	s := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
 	metrics.Read(s)
 	live, scanned := s[0].Value.Uint64()+s[2].Value.Uint64()+s[3].Value.Uint64(), s[1].Value.Uint64()
-	debug.SetGCPercent(percent(live, scanned, bound))
+	debug.SetGCPercent(p(live, scanned))
 	// The next collection finds this object unreachable.
-	runtime.AddCleanup(new(*byte), func(bound uint64) { adjust(ctx, bound) }, bound)
+	runtime.AddCleanup(new(*byte), func(p policy) { adjust(ctx, p) }, p)
 }
 
 // percent returns the value for GOGC. The runtime counts stacks and globals as live.

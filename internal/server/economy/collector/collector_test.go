@@ -29,7 +29,7 @@ func TestGarbageFollowsWhatIsScannedUpToABound(t *testing.T) {
 func TestThePaceIsSetAgainAfterEachCollection(t *testing.T) {
 	pointers := make([]*int, 1<<20)
 	defer runtime.KeepAlive(pointers)
-	adjust(t.Context(), maxGarbage)
+	adjust(t.Context(), func(live, scanned uint64) int { return percent(live, scanned, maxGarbage) })
 	setting := []metrics.Sample{{Name: "/gc/gogc:percent"}}
 	for range 3 {
 		debug.SetGCPercent(defaultPercent)

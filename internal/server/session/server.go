@@ -1,0 +1,172 @@
+package session
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/economy"
+	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/respond"
+	"larchmere.example/blindlot/internal/wire/problem"
+)
+
+const (
+	// idleTime is how long a caller may say nothing before its session is closed.
+	idleTime = 2 * time.Minute
+	// maxCalls is how many of one caller's requests run at once. The next is not read until one has ended.
+	maxCalls = 16
+)
+
+// A Server says what to do with sessions.
+type Server struct {
+	// Admit is asked again at each message, so that a machine which has been removed is heard no more.
+	Admit   func(tls.ConnectionState) error
+	Handler http.Handler
+	// Attend returns what takes one caller's notices.
+	Attend func(*Caller) Listener
+}
+
+// A Listener takes the notices of one session.
+type Listener interface {
+	// Hear gets them in order, and may keep them. An error ends the session.
+	Hear(notice []byte) error
+	// Leave is called once the session has ended.
+	Leave()
+}
+
+// A Caller is a server's end of a session.
+type Caller struct {
+	wire
+	server   *Server
+	ctx      context.Context
+	state    tls.ConnectionState
+	listener Listener
+	running  chan struct{} // has a place for each call that may run
+	release  func() bool
+}
+
+// Accept takes a connection from package sock whose ends agreed on Protocol, and serves it in the background until it or ctx ends.
+func (s *Server) Accept(ctx context.Context, conn *tls.Conn) {
+	c := &Caller{wire: newWire(conn), server: s, ctx: ctx, state: conn.ConnectionState(), running: make(chan struct{}, maxCalls)}
+	c.listener, c.release = s.Attend(c), context.AfterFunc(ctx, c.abort)
+	c.serve()
+}
+
+// TLS says who the caller is. It must not be changed.
+func (c *Caller) TLS() *tls.ConnectionState { return &c.state }
+
+// Notify sends a notice. If that fails, the session ends.
+func (c *Caller) Notify(notice []byte) { _ = c.send(frame{kind: frameNotice, payload: notice}) }
+
+// serve takes the messages that crypto/tls has read already, and leaves the next to a new goroutine. That waits
+// on the smallest stack, where this one would keep four times as much, all of which each collection of garbage scans.
+func (c *Caller) serve() {
+	socket := sock.Under(c.conn)
+	for {
+		_ = socket.SetReadDeadline(time.Unix(1, 0)) // A read now gives only what needs no system call.
+		kind, err := readKind(c.conn)
+		_ = socket.SetReadDeadline(time.Now().Add(idleTime)) // If either fails, so does the next read.
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			go c.await()
+			return
+		}
+		if err != nil || c.take(kind) != nil {
+			c.end()
+			return
+		}
+	}
+}
+
+func (c *Caller) await() {
+	sock.Under(c.conn).AwaitReadable()
+	economy.GrowStack()
+	if kind, err := readKind(c.conn); err != nil || c.take(kind) != nil {
+		c.end()
+		return
+	}
+	c.serve()
+}
+
+func (c *Caller) end() {
+	c.abort()
+	c.release()
+	c.listener.Leave()
+}
+
+// take reads the rest of a frame, and acts on it.
+func (c *Caller) take(kind byte) error {
+	f, err := readRest(c.conn, kind)
+	switch err = cmp.Or(err, c.server.Admit(c.state)); {
+	case err != nil:
+		return err
+	case kind == frameResponse:
+		return errProtocol
+	case kind == frameNotice:
+		return c.listener.Hear(f.payload)
+	}
+	select {
+	case c.running <- struct{}{}:
+	case <-c.ctx.Done():
+		return c.ctx.Err()
+	}
+	go func() {
+		defer func() { <-c.running }()
+		economy.GrowStack()
+		c.answer(f)
+	}()
+	return nil
+}
+
+func (c *Caller) answer(f frame) {
+	request, err := http.ReadRequest(newReader(f.payload))
+	if err != nil {
+		c.abort()
+		return
+	}
+	request.TLS = &c.state
+	reply := &recorder{header: http.Header{}}
+	if c.server.Handler.ServeHTTP(reply, request.WithContext(c.ctx)); reply.overflowed {
+		reply = &recorder{header: http.Header{}}
+		respond.Problem(reply, problem.New(problem.TooLarge, "the response does not fit in a session's message"))
+	}
+	response := http.Response{
+		StatusCode: cmp.Or(reply.status, http.StatusOK), ProtoMajor: 1, ProtoMinor: 1, Request: request,
+		Header: reply.header, ContentLength: int64(reply.body.Len()), Body: io.NopCloser(&reply.body),
+	}
+	var encoded bytes.Buffer
+	encoded.Grow(reply.body.Len() + 256)
+	_ = response.Write(&encoded)                              // both ends of the copy are in memory
+	_ = c.send(frame{frameResponse, f.call, encoded.Bytes()}) // Serve finds out
+}
+
+// newReader has a small buffer, since the message is in memory already.
+func newReader(message []byte) *bufio.Reader {
+	return bufio.NewReaderSize(bytes.NewReader(message), 256)
+}
+
+// A recorder is the http.ResponseWriter of one call.
+type recorder struct {
+	status     int
+	header     http.Header
+	body       bytes.Buffer
+	overflowed bool
+}
+
+func (r *recorder) Header() http.Header    { return r.header }
+func (r *recorder) WriteHeader(status int) { r.status = cmp.Or(r.status, status) }
+
+func (r *recorder) Write(p []byte) (int, error) {
+	const roomForHeader = 64 << 10
+	if r.overflowed = r.overflowed || r.body.Len()+len(p) > MaxMessage-roomForHeader; r.overflowed {
+		return 0, errTooLarge
+	}
+	return r.body.Write(p)
+}

@@ -1,0 +1,108 @@
+// Package session lets one server keep connections to tens of thousands of others. A session carries short HTTP
+// calls and one-way notices over mutual TLS. docs/protocol/log.md gives its frames.
+//
+// An idle session holds one goroutine on the smallest stack and no buffer of its own, which is about a fifth of the memory of an HTTP/2
+// connection. A message is held whole, and sending never waits for the peer. journal/sessions.md has the measurements.
+package session
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+
+	"larchmere.example/blindlot/internal/server/link/sock"
+)
+
+// Protocol is the ALPN name of a session, and carries its version.
+const Protocol = "blindlot-session/1"
+
+// MaxMessage bounds a notice, a request and a response.
+const MaxMessage = 8 << 20
+
+// A frame is one byte of kind, four of call number, four of payload length, and the payload.
+const (
+	headerSize = 9
+
+	frameNotice   = 0
+	frameRequest  = 1
+	frameResponse = 2
+)
+
+var (
+	errProtocol = errors.New("session: the peer broke the protocol")
+	errTooLarge = errors.New("session: the message is too large")
+	errUnread   = errors.New("session: the peer has stopped reading")
+)
+
+type frame struct {
+	kind    byte
+	call    uint32
+	payload []byte
+}
+
+func (f frame) encode() []byte {
+	data := append(make([]byte, 0, headerSize+len(f.payload)), f.kind)
+	data = binary.BigEndian.AppendUint32(data, f.call)
+	data = binary.BigEndian.AppendUint32(data, uint32(len(f.payload)))
+	return append(data, f.payload...)
+}
+
+func readFrame(r io.Reader) (frame, error) {
+	kind, err := readKind(r)
+	if err != nil {
+		return frame{}, err
+	}
+	return readRest(r, kind)
+}
+
+func readKind(r io.Reader) (byte, error) {
+	var kind [1]byte
+	_, err := io.ReadFull(r, kind[:])
+	return kind[0], err
+}
+
+func readRest(r io.Reader, kind byte) (frame, error) {
+	var header [headerSize - 1]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return frame{}, err
+	}
+	f, size := frame{kind: kind, call: binary.BigEndian.Uint32(header[:])}, binary.BigEndian.Uint32(header[4:])
+	if f.kind > frameResponse || f.kind == frameNotice && f.call != 0 || size > MaxMessage {
+		return frame{}, errProtocol
+	}
+	f.payload = make([]byte, size)
+	_, err := io.ReadFull(r, f.payload)
+	return f, err
+}
+
+// A wire is the sending side of either end. It is safe for concurrent use, since crypto/tls keeps each write whole.
+type wire struct{ conn *tls.Conn }
+
+// newWire takes a connection from package sock.
+func newWire(conn *tls.Conn) wire {
+	sock.Under(conn).Detach(func() {})
+	return wire{conn}
+}
+
+// send ends the session if it fails.
+func (w wire) send(f frame) (err error) {
+	switch {
+	case len(f.payload) > MaxMessage:
+		err = errTooLarge
+	case sock.Under(w.conn).Backlog() > MaxMessage:
+		err = errUnread
+	default:
+		_, err = w.conn.Write(f.encode())
+	}
+	if err != nil {
+		w.abort()
+	}
+	return err
+}
+
+func (w wire) abort() { sock.Under(w.conn).Abort() }
+
+// Carries reports whether a request came over a session, where its response must fit in MaxMessage.
+func Carries(r *http.Request) bool { return r.TLS != nil && r.TLS.NegotiatedProtocol == Protocol }
