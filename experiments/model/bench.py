@@ -33,10 +33,10 @@ CASES = {  # phones, the load's flags
     "llama": (4, "-tokens 800 -ramp 1s -trained"),  # on the real llama.cpp and SmolLM2, which make model fetches. It must be the only case
     "direct": (100, "-tokens 100 -ramp 1s -direct SOCKET"),
 }
-# These time the first token on a quiet fleet, and the same chat straight to the server.
+# These time the first token on a quiet fleet, and the same chat straight to the server. The ramp is no multiple of the mock's step.
 for name, flags in {"new": "", "tools": "-tools", "later": "-prompt 160000 -later"}.items():
-    CASES["first-" + name] = (100, "-tokens 2 -ramp 8s " + flags)
-    CASES["bare-" + name] = (100, "-tokens 2 -ramp 8s -direct SOCKET " + flags)
+    CASES["first-" + name] = (100, "-tokens 2 -ramp 8.37s " + flags)
+    CASES["bare-" + name] = (100, "-tokens 2 -ramp 8.37s -direct SOCKET " + flags)
 # In these each phone is a process of its own, which has bought its tokens before it is timed. Python and npm install OpenAI's SDK.
 APPS = ("go", "proxy", "python", "npm")
 CASES.update({app: (8, "-tokens 800 -settle 15s") for app in APPS})

@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 
+	"larchmere.example/blindlot/internal/testkit/mockvllm"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
@@ -134,6 +136,16 @@ func TestTheMarksOfVLLMsTemplateStayText(t *testing.T) {
 			if escaped := d.escaper.text(text) != text; err != nil || escaped != want {
 				t.Errorf("%s is escaped: %t, %v", text, escaped, err)
 			}
+		}
+	})
+}
+
+func TestTheMockOfVLLMShowsToolsAndParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTimedServer(t, false)
+		question := `{"role":"user","content":[{"type":"text","text":"` + mockvllm.Order{Tokens: 9}.String() + `"}]}`
+		if a, err := put(t, s.Engine, chat.Path, `{"messages":[`+question+`],"tools":[{"type":"function","function":{"name":"f"}}]}`); err != nil {
+			t.Errorf("got %s, %v", a, err)
 		}
 	})
 }

@@ -35,15 +35,22 @@ type prompt struct {
 // render is the chat template. It has Llama 3's turns and Qwen's calls.
 func (p *prompt) render() string {
 	var text strings.Builder
+	for _, t := range p.Tools {
+		text.WriteString(t.Function.Name + "\n")
+	}
 	for _, raw := range p.Messages {
 		var m struct {
-			Role, Content string
-			Calls         []struct {
+			Role    string
+			Content json.RawMessage
+			Calls   []struct {
 				Function struct{ Name, Arguments string }
 			} `json:"tool_calls"`
 		}
-		_ = json.Unmarshal(raw, &m) // content in parts is left out
-		text.WriteString("<|start_header_id|>" + m.Role + "<|end_header_id|>" + m.Content)
+		var words string
+		if json.Unmarshal(raw, &m) == nil && json.Unmarshal(m.Content, &words) != nil {
+			words = string(m.Content) // which is in parts, or is none
+		}
+		text.WriteString("<|start_header_id|>" + m.Role + "<|end_header_id|>" + words)
 		for i, c := range m.Calls {
 			text.WriteString(strings.Repeat("\n", min(i, 1)) + callStart(c.Function.Name) + c.Function.Arguments + callEnd)
 		}
