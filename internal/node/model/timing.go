@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -28,8 +29,9 @@ type stopwatch struct {
 	// slots is how many questions the server works on at once.
 	slots int
 
-	mu      sync.Mutex
-	timings [2]timing
+	mu       sync.Mutex
+	timings  [2]timing
+	reported launch.Speed
 }
 
 type timing struct {
@@ -65,7 +67,7 @@ func (l *lap) end() {
 	if len(l.gaps) < leastGaps {
 		return
 	}
-	slices.SortFunc(l.gaps, func(a, b launch.Speed) int { return int(a.Token - b.Token) })
+	slices.SortFunc(l.gaps, func(a, b launch.Speed) int { return cmp.Compare(a.Token, b.Token) })
 	const batchStep = 1 << 14
 	median := l.gaps[len(l.gaps)/2]
 	median.Token, median.Batch = median.Token.Round(10*time.Microsecond), (median.Batch+batchStep-1)/batchStep*batchStep
@@ -75,18 +77,21 @@ func (l *lap) end() {
 }
 
 // speed returns the quicker of the two timings, so that one hiccup rests no seat. It is zero unless both are recent.
+// It repeats its last result while that is close, so that a steady seat's heartbeats stay the same.
 func (w *stopwatch) speed() launch.Speed {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch older, newer := w.timings[0], w.timings[1]; {
-	case time.Since(older.at) > timingLife:
-		return launch.Speed{}
-	case older.Token < newer.Token:
-		return older.Speed
-	default:
-		return newer.Speed
+	quicker := slices.MinFunc(w.timings[:], func(a, b timing) int { return cmp.Compare(a.Token, b.Token) })
+	switch was := w.reported; {
+	case time.Since(w.timings[0].at) > timingLife:
+		w.reported = launch.Speed{}
+	case !isClose(quicker.Token, was.Token) || !isClose(quicker.Batch, was.Batch):
+		w.reported = quicker.Speed
 	}
+	return w.reported
 }
+
+func isClose[N ~int | ~int64](a, b N) bool { return 8*max(a, b) <= 9*min(a, b) }
 
 // keepTiming asks for a few tokens now and then, until ctx ends. Their failure counts for nothing, since users can fill a server.
 // Only a continuous batch on a GPU has room for that at no cost to users.

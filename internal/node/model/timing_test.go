@@ -80,6 +80,8 @@ func TestABusyGPUIsTimedAndOneHiccupIsLeftOut(t *testing.T) {
 		s.step.Store(int64(20 * time.Millisecond))
 		s.want(t, 10*time.Second, 10*time.Millisecond)
 		s.want(t, 10*time.Second, 20*time.Millisecond)
+		s.step.Store(int64(21 * time.Millisecond)) // which is not worth a report
+		s.want(t, 30*time.Second, 20*time.Millisecond)
 	})
 }
 

@@ -275,6 +275,9 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 	if !bytes.Equal(d.encoded.fleet, before.fleet) {
 		l.noteRollouts(d)
 	}
+	if resting := d.fleet.RestingSeats(); resting != d.base.fleet.RestingSeats() {
+		l.env.Log.Info("the slow seats that rest have changed", "seats", resting)
+	}
 	if len(d.evicted) > 0 {
 		l.evictions.Add(int64(len(d.evicted)))
 		l.env.Log.Warn("sick seats were taken out", "seats", manifest.NewRoster(d.evicted...))

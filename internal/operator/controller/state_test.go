@@ -116,6 +116,17 @@ func TestOpensStateWithAForcedRolloutAndASwitchingSeat(t *testing.T) {
 	}
 }
 
+func TestOpensStateWithRests(t *testing.T) {
+	fleet, data := openFixture(t, "state-v1-rests.json")
+	var m manifest.Manifest
+	if fleet.Describe(&m); m.Seats[0].State != manifest.Draining || m.Seats[1].State != manifest.Live || fleet.Rests[1].Length != 2*time.Minute {
+		t.Errorf("got %+v, and the seats %v", fleet, m.Seats)
+	}
+	if again, _ := json.Marshal(stored{storedVersion, fleet}); string(again)+"\n" != string(data) {
+		t.Errorf("it is stored again as %s", again)
+	}
+}
+
 func openFixture(t *testing.T, name string) (*plan.Fleet, []byte) {
 	data, err := os.ReadFile("testdata/" + name)
 	if err != nil {
