@@ -26,6 +26,8 @@ type bequest struct {
 	// Day is the latest of the books' days. The name is claimed in its epoch.
 	Day   uint32
 	Books map[uint32]*book
+	// Issuer is the name that the run had. Earlier releases leave it out.
+	Issuer string
 	// Earlier is a bequest that the run inherited and had yet to win. Its Owners pass on with it, like any other claim's.
 	Earlier *bequest
 	Owners  []ledger.Owner
@@ -48,12 +50,12 @@ func (q *quota) bequeath(dir string) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.stopped = true
-	b := bequest{Books: map[uint32]*book{}, Earlier: q.inherited}
+	b := bequest{Books: map[uint32]*book{}, Issuer: q.name, Earlier: q.inherited}
 	if b.Earlier != nil {
 		b.Day = b.Earlier.Day
 	}
 	for number, book := range q.books {
-		if len(book.Plain)+len(book.Holdings) > 0 {
+		if len(book.Plain)+len(book.Holdings)+len(book.Kept) > 0 {
 			b.Books[number], b.Day = book, max(b.Day, number)
 		}
 		for _, h := range book.Holdings {
@@ -136,8 +138,12 @@ func (q *quota) decideBequest(b *bequest, answer error) (done bool) {
 	switch {
 	case q.stopped:
 	case answer == nil:
+		otherName := b.Issuer
+		if otherName == q.name {
+			otherName = ""
+		}
 		for number, book := range b.Books {
-			q.book(number).inherit(book)
+			q.book(number).inherit(book, otherName)
 		}
 		if q.inherited = b.Earlier; b.Earlier != nil {
 			b.Earlier.path = b.path

@@ -22,6 +22,8 @@ type book struct {
 	// An account is in Plain if its totals say all about it, which takes far less memory, and otherwise in Holdings.
 	Plain    map[shortID]totals
 	Holdings map[shortID]*holding
+	// Kept has what other issuers have signed, by their names, for the accounts that this one was told of.
+	Kept map[string]map[shortID]uint32
 
 	// changed lists the accounts whose holdings have yet to come to rest. It is true for those that changed since the last look.
 	changed map[shortID]bool
@@ -72,7 +74,7 @@ type transfer struct {
 }
 
 func newBook() *book {
-	return &book{[]bookID{bookID(rand.Uint64() | 1)}, map[shortID]totals{}, map[shortID]*holding{}, map[shortID]bool{}}
+	return &book{[]bookID{bookID(rand.Uint64() | 1)}, map[shortID]totals{}, map[shortID]*holding{}, map[string]map[shortID]uint32{}, map[shortID]bool{}}
 }
 
 // cameToRest returns the accounts whose holdings changed before the last call, and not since.
@@ -108,12 +110,22 @@ func (h *holding) close() {
 	}
 }
 
-// inherit adds the book that an earlier run kept for the same day.
-func (b *book) inherit(earlier *book) {
+// inherit adds the book that an earlier run kept for the same day. If that run had another name, what it signed stays under that name,
+// by which the keepers count it.
+func (b *book) inherit(earlier *book, otherName string) {
 	b.IDs = append(b.IDs, earlier.IDs...)
+	for issuer, accounts := range earlier.Kept {
+		for id, signed := range accounts {
+			b.keep(issuer, id, signed)
+		}
+	}
 	add := func(id shortID, from *holding) {
 		h := b.open(id)
 		defer h.close()
+		if otherName != "" {
+			b.keep(otherName, id, from.Totals.Signed)
+			from.Totals.Signed = 0
+		}
 		h.Totals.add(from.Totals)
 		h.Beyond, h.Claims = append(h.Beyond, from.Beyond...), append(h.Claims, from.Claims...)
 		h.learn(from.Transfers, from.Abandoned)

@@ -1,7 +1,6 @@
 package issuer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -120,16 +119,24 @@ func (t *tally) query() tallyQuery {
 	return tallyQuery{Number: t.number, Day: t.day, Daily: uint32(t.daily)}
 }
 
-// report says what this issuer has signed of an account's day, and of one request. It remembers no account that it did not know.
-func (q *quota) report(query tallyQuery) (reply tallyReply) {
+// report takes in a query's counts. It says what this issuer knows to be signed of an account's day, and of one request.
+func (q *quota) report(query tallyQuery) tallyReply {
+	reply := tallyReply{Keeps: true}
 	q.with(query.Number, query.Day, func(h *holding) {
 		h.Totals.add(totals{SignedByAll: query.SignedByAll})
-		reply.Charged, reply.SignedByAll = h.Totals.Signed, h.Totals.SignedByAll
-		id := tallyID{query.Day, query.Daily}
-		if t := cmp.Or(q.recent[id], q.old[id]); t != nil {
-			reply.Granted, reply.UnderWay = t.repeat(query.Request)
+		for issuer, signed := range query.Counts {
+			if issuer != q.name {
+				h.book.keep(issuer, h.id, signed)
+			}
 		}
+		reply.Charged, reply.SignedByAll, reply.Counts = h.Totals.Signed, h.Totals.SignedByAll, h.book.kept(h.id)
 	})
+	if query.Request != (requestID{}) && query.Daily > 0 {
+		t := q.tallyOf(query.Number, tallyID{query.Day, query.Daily})
+		if reply.Granted, reply.UnderWay = t.repeat(query.Request); query.Asker != "" {
+			reply.Askers = t.asked(asker{query.Request, query.Asker})
+		}
+	}
 	return reply
 }
 

@@ -84,14 +84,18 @@ func simulate(t *testing.T, test func(f *fleet, quota int)) {
 	}
 }
 
-func newFleet(t *testing.T, quota int) *fleet {
+func newFleet(t *testing.T, quota int) *fleet { return newFleetOf(t, 3, quota) }
+
+func newFleetOf(t *testing.T, issuers, quota int) *fleet {
 	f := &fleet{t: t, began: time.Now(), jwt: must(account.NewMinter([32]byte{2}).Mint("ada", time.Now().Add(100*day)))}
-	for i := range 3 {
-		others := func() []serve.Endpoint {
-			return []serve.Endpoint{{Name: "next", Addr: fmt.Sprint("issuer:", (i+1)%3)}, {Name: "last", Addr: fmt.Sprint("issuer:", (i+2)%3)}}
-		}
+	var all []serve.Endpoint
+	for i := range issuers {
+		all = append(all, serve.Endpoint{Name: fmt.Sprint(i), Addr: fmt.Sprint("issuer:", i)})
+	}
+	for i := range issuers {
+		others := func() []serve.Endpoint { return slices.Concat(all[i+1:], all[:i]) }
 		f.issuers = append(f.issuers, newServer(serve.NewEnv("issuer"), f, newFixture(t, 1).accounts, newQuota(f, uint32(quota)), peers{&http.Client{Transport: f}, others}))
-		f.issuers[i].env.Now = f.witnessed
+		f.issuers[i].env.Now, f.issuers[i].quota.name = f.witnessed, fmt.Sprint(i)
 	}
 	return f
 }

@@ -108,6 +108,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	})
 
 	quota := newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota))
+	quota.name = id.Self().Name
 	quota.inherit(string(c.DataDir))
 	spareFiles := quota.readSpares(string(c.DataDir))
 	defer func() {

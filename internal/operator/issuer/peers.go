@@ -43,6 +43,10 @@ type tallyQuery struct {
 	Granted []int `json:"granted,omitempty"`
 	// SignedByAll tells the peer that the account has had so many tokens.
 	SignedByAll uint32 `json:"signed_by_all,omitempty"`
+	// Counts tells it who has signed how many.
+	Counts counts `json:"counts,omitempty"`
+	// Asker is the sender's name, if it is about to charge the Request.
+	Asker string `json:"asker,omitempty"`
 }
 
 // A tallyReply answers a tallyQuery.
@@ -52,6 +56,11 @@ type tallyReply struct {
 	// Granted is what the sender signed for the request, and UnderWay says that it has yet to finish.
 	Granted  []int `json:"granted,omitempty"`
 	UnderWay bool  `json:"under_way,omitempty"`
+	// Keeps says that the sender keeps Counts and Askers, which an issuer of 3c689641 does not.
+	Keeps  bool   `json:"keeps,omitempty"`
+	Counts counts `json:"counts,omitempty"`
+	// Askers are the other issuers that have asked about the request.
+	Askers []string `json:"askers,omitempty"`
 
 	// Transfers includes any credit that the query is given.
 	Transfers []transfer                   `json:"transfers,omitempty"`
@@ -59,7 +68,8 @@ type tallyReply struct {
 	// Unsettled says that the sender has more credit, or may yet get some.
 	Unsettled bool `json:"unsettled,omitempty"`
 
-	heard bool // false if the call has failed
+	from  string // the peer's name
+	heard bool   // false if the call has failed
 }
 
 // peers is the other issuers.
@@ -100,7 +110,7 @@ func (p peers) call(ctx context.Context, peer serve.Endpoint, query []byte) (rep
 	if json.NewDecoder(io.LimitReader(resp.Body, maxTallySize)).Decode(&reply) != nil {
 		return tallyReply{}
 	}
-	reply.heard = true
+	reply.from, reply.heard = peer.Name, true
 	return reply
 }
 
@@ -137,7 +147,8 @@ func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, erro
 	switch {
 	case query.Granted != nil && query.Daily > 0:
 		s.quota.tallyOf(query.Number, tallyID{query.Day, query.Daily}).begin(query.Request)(query.Granted)
-		return tallyReply{}, nil
+		query.Request = requestID{} // this is no repeat
+		return s.quota.report(query), nil
 	case query.Want == 0:
 		return s.quota.report(query), nil
 	}

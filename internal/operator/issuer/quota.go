@@ -47,6 +47,7 @@ type tally struct {
 
 	mu       sync.Mutex
 	receipts []*receipt
+	askers   []asker
 	// grantsSpent says how far through each series the grants are known to be spent.
 	grantsSpent map[series]uint32
 }
@@ -60,6 +61,8 @@ type tallyID struct {
 
 type quota struct {
 	ledger spender
+	// name is the issuer's.
+	name string
 	// daily is the quota of an account that is in no class.
 	daily uint32
 	// lostGrant says that a grant's spend has failed after it may have reached the ledger, and that no probe has succeeded since.
@@ -104,10 +107,13 @@ func (q *quota) tallyOf(number uint32, id tallyID) *tally {
 	return t
 }
 
-// book returns a day's book. A new one ends those from before its yesterday. The caller holds the lock.
+// book returns a day's book. A new one ends those from before its yesterday, and the counts that were kept for yesterday. The caller holds the lock.
 func (q *quota) book(number uint32) *book {
 	if q.books[number] == nil {
 		maps.DeleteFunc(q.books, func(earlier uint32, _ *book) bool { return earlier+1 < number })
+		if yesterday := q.books[number-1]; yesterday != nil {
+			clear(yesterday.Kept)
+		}
 		q.books[number] = newBook()
 	}
 	return q.books[number]

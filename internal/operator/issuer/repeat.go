@@ -82,46 +82,67 @@ func (t *tally) repeat(id requestID) (granted []int, underWay bool) {
 // A survey is what all issuers together know of an account's day and of one request. One that has crashed,
 // or is slow to answer, counts for nothing.
 type survey struct {
+	counts  counts
 	charged int
 	granted []int // if the request has been signed before
-	whole   bool  // every issuer has answered
+	// asked is nil while the peers are unknown, and whole says that all of them have answered.
+	asked []serve.Endpoint
+	whole bool
 }
 
-// survey waits for as long as an issuer says that it is at work on the same request, which requestTimeout bounds.
+// survey asks the day's keepers, and any issuer that they name. It waits for as long as one says that it is at work on the same
+// request, which requestTimeout bounds.
 func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, error) {
-	query := t.query()
-	query.Request = id
-	for {
-		var found survey
-		underWay, sum, announced := false, 0, 0
+	query, all := t.query(), s.peers.list()
+	query.Request, query.Asker = id, s.quota.name
+	for asked := s.contacts.toAsk(all, t.day); ; {
+		found := survey{counts: counts{}, asked: asked}
+		underWay, announced := false, 0
 		add := func(reply tallyReply) {
-			sum += int(reply.Charged)
+			found.counts.raise(reply.from, reply.Charged)
+			for issuer, signed := range reply.Counts {
+				found.counts.raise(issuer, signed)
+			}
 			announced = max(announced, int(reply.SignedByAll))
-			found.charged = max(found.charged, sum, announced)
 			underWay = underWay || reply.UnderWay
 			if reply.Granted != nil {
 				found.granted = reply.Granted
 			}
+			for _, peer := range all {
+				if slices.Contains(reply.Askers, peer.Name) && !slices.Contains(asked, peer) {
+					asked = append(asked, peer)
+				}
+			}
 		}
-		found.whole = s.peers.askBriefly(ctx, query, add)
-		add(s.quota.report(query))
-		if uint64(sum) >= t.daily && sum > announced { // two issuers have ended it together, and neither knew
+		found.whole = s.askBriefly(ctx, found.asked, query, add)
+		own := s.quota.report(query)
+		own.from = s.quota.name
+		add(own)
+		sum := found.counts.sum()
+		if found.charged = max(sum, announced); uint64(sum) >= t.daily && sum > announced { // two issuers have ended it together, and neither knew
 			s.announceEnd(ctx, t, sum)
 		}
-		if found.granted != nil || !underWay {
+		switch {
+		case found.granted != nil || !underWay && len(asked) == len(found.asked):
 			return found, nil
-		}
-		if sleep.For(ctx, surveyWait) != nil {
+		case underWay && sleep.For(ctx, surveyWait) != nil:
 			return survey{}, problem.New(problem.Unavailable, "the same request is still under way")
 		}
 	}
 }
 
-// askBriefly sends every peer a query, and passes on the replies that come within surveyWait. It reports whether all did.
-func (p peers) askBriefly(ctx context.Context, query tallyQuery, got func(tallyReply)) (all bool) {
-	list := p.list()
+// askBriefly sends peers a query, and passes on the replies that come within surveyWait. It reports whether all did.
+// Counts that a peer has missed are sent again until it has them.
+func (s *server) askBriefly(ctx context.Context, list []serve.Endpoint, query tallyQuery, got func(tallyReply)) (all bool) {
 	all = list != nil
-	replies, limit := p.ask(ctx, list, query, func(serve.Endpoint, tallyReply) {}), time.After(surveyWait)
+	called, limit := time.Now(), time.After(surveyWait)
+	replies := s.peers.ask(ctx, list, query, func(peer serve.Endpoint, reply tallyReply) {
+		if reply.Keeps {
+			s.contacts.note(peer.Name, called)
+		} else if !reply.heard && query.Counts != nil && slices.Index(list, peer) < keepers {
+			s.unanswered.add(peer.Name, &tallyQuery{Number: query.Number, Day: query.Day, Daily: query.Daily, Counts: query.Counts})
+		}
+	})
 	for range list {
 		select {
 		case reply := <-replies:
@@ -134,12 +155,13 @@ func (p peers) askBriefly(ctx context.Context, query tallyQuery, got func(tallyR
 	return all
 }
 
-// shareReceipt tells the peers what was signed for a request, once its charge is final. A reply is most often
-// lost because its issuer is, so that one cannot be relied on to recognise the repeat. It reports whether all have heard.
-func (s *server) shareReceipt(ctx context.Context, t *tally, id requestID, granted []int) bool {
+// share tells the peers of a survey what was signed, once the charge is final, and reports whether all have heard. A reply is most often
+// lost because its issuer is, so that one cannot be relied on to recognise the repeat.
+func (s *server) share(ctx context.Context, t *tally, earlier survey, id requestID, granted []int) bool {
 	query := t.query()
-	query.Request, query.Granted = id, granted
-	return s.peers.askBriefly(ctx, query, func(tallyReply) {})
+	query.Counts, query.Request, query.Granted = earlier.counts, id, granted
+	s.quota.with(t.number, t.day, func(h *holding) { query.Counts.raise(s.quota.name, h.Totals.Signed) })
+	return s.askBriefly(ctx, earlier.asked, query, func(tallyReply) {})
 }
 
 // The two owners that claim a receipt's seal. Each is the same at every issuer, so readers never refuse each other.

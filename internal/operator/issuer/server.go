@@ -55,6 +55,7 @@ type server struct {
 	keys       keySource
 	quota      *quota
 	peers      peers
+	contacts   contacts
 	unanswered unanswered
 	workers    *workers
 	requests   *prometheus.CounterVec
@@ -269,7 +270,11 @@ func (s *server) sign(ctx context.Context, o order) ([]*token.Block, token.Balan
 	if b.charged > 0 && uint64(had) >= t.daily {
 		s.announceEnd(ctx, t, had)
 	}
-	if o.counts && !repeat && !s.shareReceipt(ctx, t, id, signed) && earlier.whole {
+	switch {
+	case repeat:
+	case !o.counts:
+		go s.share(ctx, t, earlier, id, nil) // it leaves no receipt, so nothing waits for it
+	case !s.share(ctx, t, earlier, id, signed) && earlier.whole:
 		s.quota.paidBefore(ctx, o, t, id, signed) // which leaves the receipt in the ledger, for the issuer that has not heard
 	}
 	balance := token.Balance{Quota: token.Quota(t.daily), Day: o.today.Number}

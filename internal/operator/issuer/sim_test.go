@@ -76,9 +76,9 @@ func (f *simFleet) use(a *simAccount, random *rand.Rand) {
 			a.quota = classes[random.IntN(len(classes))]
 		}
 		a.mu.Unlock()
-		for _, i := range random.Perm(5)[:1+random.IntN(5)] {
+		for _, i := range random.Perm(len(f.issuers) + 2)[:1+random.IntN(5)] {
 			n := []int{1, 2, 2, 5, 18}[random.IntN(5)]
-			devices.Go(func() { _ = f.ask(a, f.issuers[i%3], n) })
+			devices.Go(func() { _ = f.ask(a, f.issuers[i%len(f.issuers)], n) })
 		}
 		time.Sleep(upTo(random, 8*time.Second))
 	}
@@ -113,7 +113,7 @@ func (f *simFleet) disturb(random *rand.Rand) {
 }
 
 func (f *simFleet) restart(random *rand.Rand) {
-	s := f.issuers[random.IntN(3)]
+	s := f.issuers[random.IntN(len(f.issuers))]
 	if random.IntN(3) == 0 {
 		s = f.replicas[random.IntN(len(f.replicas))]
 	}
@@ -127,13 +127,16 @@ func TestSimulatedIssuersSignExactlyTheQuota(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { playSchedule(t, seed) })
+			synctest.Test(t, func(t *testing.T) { playSchedule(t, seed, 3) })
+			if seed%3 == 0 {
+				synctest.Test(t, func(t *testing.T) { playSchedule(t, seed, 6) })
+			}
 		})
 	}
 }
 
-func playSchedule(t *testing.T, seed uint64) {
-	f, random := newSimFleet(t, seed, 3+2*int(seed%2)), rand.New(rand.NewPCG(seed, 0))
+func playSchedule(t *testing.T, seed uint64, issuers int) {
+	f, random := newSimFleet(t, seed, issuers, 3+2*int(seed%2)), rand.New(rand.NewPCG(seed, 0))
 	fork := func() *rand.Rand { return rand.New(rand.NewPCG(seed, random.Uint64())) }
 	for _, a := range f.all() {
 		for _, b := range f.all() {
@@ -167,7 +170,7 @@ func playSchedule(t *testing.T, seed uint64) {
 	// With all mended, any one issuer must find the rest of each quota, and then prove that it has ended.
 	for _, a := range accounts {
 		a.quota = max(a.quota, a.largest)
-		issuer, err := f.issuers[random.IntN(3)], error(nil)
+		issuer, err := f.issuers[random.IntN(len(f.issuers))], error(nil)
 		for tries := 0; !errors.Is(err, problem.QuotaExceeded) && tries < 10; tries++ {
 			err = f.ask(a, issuer, a.quota)
 		}

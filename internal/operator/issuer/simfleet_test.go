@@ -24,7 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// A simFleet is three real issuers and one real shard of the ledger, with their TLS links and disks, on a simulated network and clock.
+// A simFleet is real issuers and one real shard of the ledger, with their TLS links and disks, on a simulated network and clock.
 type simFleet struct {
 	*fixture // the manifest, the keys and the accounts
 	t        *testing.T
@@ -45,11 +45,11 @@ type simServer struct {
 	issuer *server // while it runs
 }
 
-func newSimFleet(t *testing.T, seed uint64, replicas int) *simFleet {
+func newSimFleet(t *testing.T, seed uint64, issuers, replicas int) *simFleet {
 	f := &simFleet{fixture: newFixture(t, 1), t: t, net: simnet.New(seed), party: mtlstest.New(t)}
 	key := filepath.Join(t.TempDir(), "digest.key")
 	must(0, os.WriteFile(key, []byte(strings.Repeat("5a", 32)), 0o600))
-	f.issuers, f.replicas = f.servers("issuer", 3), f.servers("ledger", replicas)
+	f.issuers, f.replicas = f.servers("issuer", issuers), f.servers("ledger", replicas)
 	f.ledgers = ledger.ClientConfig{DigestKeys: []ledger.DigestKey{{File: config.Path(key)}}, Shards: []ledger.Shard{{Replicas: endpoints(f.replicas)}}}
 	for i := range f.seen.Ledger {
 		f.seen.Ledger[i].Shards, f.seen.Ledger[i].Members = []uint16{0}, manifest.ShardMembers{0: f.ledgers.Shards[0].Members()}
@@ -109,6 +109,7 @@ func (f *simFleet) makeIssuer(s *simServer) {
 		defer spends.Close()
 		defer client.CloseIdleConnections()
 		q := newQuota(spends, DefaultDailyQuota)
+		q.name = s.Name
 		q.inherit(dir)
 		files := q.readSpares(dir)
 		var keeping sync.WaitGroup

@@ -13,24 +13,32 @@ import (
 
 // unanswered holds the queries for credit whose replies never came. A peer may have sent the credit all the same, and a crash
 // would lose it, since an issuer sets aside only what it knows of. So each query is repeated, which gives nothing twice.
-// It is safe for concurrent use.
+// It also holds the counts that a keeper has missed. It is safe for concurrent use.
 type unanswered struct {
 	mu sync.Mutex
-	// queries has the last for each account's day, by the peer's name.
-	queries map[string]map[dayID]*tallyQuery
+	// queries has the last for each subject, by the peer's name.
+	queries map[string]map[subject]*tallyQuery
 }
+
+// A subject is an account's day, and whether a query asks for its credit.
+type subject struct {
+	day    dayID
+	credit bool
+}
+
+func (q *tallyQuery) subject() subject { return subject{q.Day, q.Want > 0} }
 
 func (u *unanswered) add(peer string, query *tallyQuery) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.queries == nil {
-		u.queries = map[string]map[dayID]*tallyQuery{}
+		u.queries = map[string]map[subject]*tallyQuery{}
 	}
 	if u.queries[peer] == nil {
-		u.queries[peer] = map[dayID]*tallyQuery{}
+		u.queries[peer] = map[subject]*tallyQuery{}
 	}
 	if len(u.queries[peer]) < maxTallies {
-		u.queries[peer][query.Day] = query
+		u.queries[peer][query.subject()] = query
 	}
 }
 
@@ -48,8 +56,8 @@ func (u *unanswered) next(peer string) *tallyQuery {
 func (u *unanswered) drop(peer string, query *tallyQuery) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.queries[peer][query.Day] == query {
-		delete(u.queries[peer], query.Day)
+	if u.queries[peer][query.subject()] == query {
+		delete(u.queries[peer], query.subject())
 	}
 }
 
@@ -57,7 +65,7 @@ func (u *unanswered) drop(peer string, query *tallyQuery) {
 func (u *unanswered) keepOnly(list []serve.Endpoint) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	maps.DeleteFunc(u.queries, func(peer string, _ map[dayID]*tallyQuery) bool {
+	maps.DeleteFunc(u.queries, func(peer string, _ map[subject]*tallyQuery) bool {
 		return !slices.ContainsFunc(list, func(e serve.Endpoint) bool { return e.Name == peer })
 	})
 }

@@ -1,0 +1,111 @@
+package issuer
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+// Each account's day puts all issuers in an order, and a request is told to the first two of its issuer's peers. So the first two of
+// all issuers, the day's keepers, hear of every request, and a request costs the same however many issuers there are.
+const (
+	keepers = 2
+	// inTouchFor is how long a peer's reply shows that it can reach this issuer.
+	inTouchFor = time.Second
+)
+
+// contacts knows which peers are in touch. It is safe for concurrent use.
+type contacts struct {
+	// last has, by a peer's name, when the latest call began that it answered as a keeper.
+	last sync.Map
+}
+
+func (c *contacts) note(peer string, called time.Time) { c.last.Store(peer, called) }
+
+func (c *contacts) inTouch(peer string) bool {
+	last, _ := c.last.Load(peer)
+	called, _ := last.(time.Time)
+	return time.Since(called) < inTouchFor
+}
+
+// toAsk picks, from all peers, those that must hear of a request, in the day's order: the first two that are in touch, and all that are not.
+// One that is cut off from the keepers may yet get the request's repeat. Its silence has the receipt left in the ledger.
+func (c *contacts) toAsk(all []serve.Endpoint, day dayID) []serve.Endpoint {
+	ranks := make(map[string]uint64, len(all))
+	for _, peer := range all {
+		sum := sha256.Sum256(append(day[:], peer.Name...))
+		ranks[peer.Name] = binary.BigEndian.Uint64(sum[:])
+	}
+	all = slices.Clone(all)
+	slices.SortFunc(all, func(a, b serve.Endpoint) int { return cmp.Compare(ranks[a.Name], ranks[b.Name]) })
+	inTouch := 0
+	return slices.DeleteFunc(all, func(peer serve.Endpoint) bool {
+		if !c.inTouch(peer.Name) {
+			return false
+		}
+		inTouch++
+		return inTouch > keepers
+	})
+}
+
+// counts has what each issuer, by its name, has signed of one account's day. None is ever too high, so two sets merge by their larger counts.
+type counts map[string]uint32
+
+func (c counts) raise(issuer string, signed uint32) {
+	if signed > c[issuer] {
+		c[issuer] = signed
+	}
+}
+
+func (c counts) sum() (n int) {
+	for _, signed := range c {
+		n += int(signed)
+	}
+	return n
+}
+
+// keep notes what another issuer has signed of an account's day.
+func (b *book) keep(issuer string, id shortID, signed uint32) {
+	if signed <= b.Kept[issuer][id] {
+		return
+	}
+	if b.Kept[issuer] == nil {
+		b.Kept[issuer] = map[shortID]uint32{}
+	}
+	b.Kept[issuer][id] = signed
+}
+
+// kept returns what the book has been told of an account's day.
+func (b *book) kept(id shortID) counts {
+	found := counts{}
+	for issuer, accounts := range b.Kept {
+		found.raise(issuer, accounts[id])
+	}
+	return found
+}
+
+// An asker is an issuer that has asked about a request, and so may be at work on it.
+type asker struct {
+	request requestID
+	issuer  string
+}
+
+// asked notes an asker, and returns the other issuers that have asked about its request.
+func (t *tally) asked(by asker) (others []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, earlier := range t.askers {
+		if earlier.request == by.request && earlier != by {
+			others = append(others, earlier.issuer)
+		}
+	}
+	if !slices.Contains(t.askers, by) {
+		t.askers = append(t.askers[max(len(t.askers)+1-maxReceipts, 0):], by)
+	}
+	return others
+}
