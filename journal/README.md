@@ -123,6 +123,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [monitor](monitor.md): What a monitor calls an alert
 - [monitor-alerts](monitor-alerts.md): What the monitor takes for a rollout, and when it stops saying that all is well
 - [exact-quota](exact-quota.md): An exact quota
+- [keepers](keepers.md): An issuer's cost, whatever their number
 - [issuers-in-faults](issuers-in-faults.md): Issuers beside a stopped shard, a break and a silent peer
 - [stand-in-keys](stand-in-keys.md): How phones and gateways get past a lost token key
 - [lives-in-the-log](lives-in-the-log.md): The log's side of a ledger that trusts no disk
@@ -139,6 +140,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [lost-majority](lost-majority.md): When most of the fleet dies
 - [rollouts](rollouts.md): Rollouts that cost no redraws and keep the floor
 - [overlap](overlap.md): Rollouts that chats hardly feel
+- [gpu-sandbox](gpu-sandbox.md): The sandbox and a GPU
 - [rollout-budget](rollout-budget.md): One budget in place of waves
 - [vacating](vacating.md): A stopped node leaves its seat before it leaves its answers
 - [halted-rollouts](halted-rollouts.md): A halted rollout is not an attack

@@ -1,0 +1,47 @@
+# An issuer's cost, whatever their number
+
+## The problem
+
+Each request for tokens made two rounds of HTTP/2 calls to every other issuer of its region: one to learn what the account has had and whether the request is a repeat, and one to leave its receipt.
+So a fleet that added issuers made each answer dearer. With nine in place of three, the issuers took half as much again.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Batch the calls to each peer | At peak one of nine issuers gets a few hundred requests a second, so a batch needs tens of milliseconds to fill. The work still grows with the peers |
+| Cheaper calls, on the ledger's kind of link | By estimate nine issuers would cost 7 to 13% more than three, and thirty much more. It needs a second listener |
+| Two keepers add up what they are told | A call that times out may or may not have been counted. Sending it again, or mixing sums with maxima, can count too much, and then an account gets a false 429 |
+| Keepers list the issuers that have served the account, and those are asked | Exact, and flat in a drill, whose accounts are fresh. A real account refills several times a day, so it would grow all the same |
+| Forward each request to the account's own issuer | A hop more, and a silent issuer would stall a ninth of all accounts |
+| Leave every receipt in the ledger | Two more claims for each request, or about a quarter more of the ledger's memory |
+| **Two keepers hold each issuer's own count, and merge by the larger** | Chosen. No count is ever too high, and a message may come twice or late |
+
+Three details came from asking what a single fault would now cost.
+
+- **An issuer that is cut off from all others** could get the repeat of a request whose receipt only the keepers have. It would charge again. So a request also goes to each peer that has been silent for a second. Its silence then has the receipt left in the ledger, as before.
+  That needs no pings. Under load every peer is some account's keeper several times a second, and with no load the extra calls are too few to matter.
+- **A stored book that another issuer takes over** would be counted under two names. The file now names its issuer.
+- **An issuer of `3c689641`** keeps no counts. It never counts as in touch, so it is always asked.
+
+One wrong turn: at first a stock client's request also waited for the keepers before its reply. The simulation then saw a 429 overtake the reply with the last tokens, in all six schedules. Such a request leaves no receipt, so nothing waits for it now.
+
+## What it gains
+
+`experiments/cpu/cuts.py peak:2400:80:15`, on a quiet 32-core EPYC guest that signs at the AVX2 kernel's speed, with `Issuers: 9` put into the drill's topology for the second column. The commits ran in turn. Figures are the issuers' µs an answer.
+
+| | Three issuers | Nine | Growth |
+|---|---|---|---|
+| `3c689641` | 556, 545, 538 | 839, 783, 841 | 238 to 303 |
+| With keepers | 610, 622, 659 | 666, 691, 720 | 56 to 69 |
+
+A request makes four calls in both, which a test counts. An idle issuer takes 0.012 cores, so six more explain 30 µs of what is left. The load is the same in both columns, so each of nine also sleeps and wakes more for a request.
+The newer commit holds other changes. We have not traced why its three issuers cost 75 µs more.
+
+## What it costs
+
+- An issuer stores the counts of the accounts that it keeps: 12 bytes and a map's overhead for each issuer that has served one today.
+- A reply that is lost costs its tokens if the signer and both keepers go out of the next issuer's reach before the repeat. Before, that issuer had the receipt itself. With three issuers nothing has changed.
+- One crash no longer loses any count, where it lost the crashed issuer's. Losing both keepers between two requests loses the others'.
