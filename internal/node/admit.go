@@ -24,7 +24,7 @@ func (n *Node) run(ctx context.Context, u *upload, refusedAt nodestate.Load, a *
 		return
 	}
 	q := u.question()
-	q.NextTick = a.nextTick
+	q.NextTick, q.Pad = a.nextTick, a.pad
 	if size := uint64(u.turn.Keep); 0 < size && size <= uint64(len(q.Body)) {
 		if key, kept := n.history.keep(q.Body[:size]); kept {
 			a.sayKept(envelope.Kept{Key: key, Life: n.history.life})

@@ -49,6 +49,7 @@ type answer struct {
 	head    bhttp.Response
 	fields  bhttp.Fields // the node's own, which follow the engine's in the head
 	pending []byte
+	padding int // that the engine has asked for with it
 	next    func([]byte) ([]byte, bool)
 
 	sealed   bool // some chunk has been made, if only of padding
@@ -104,6 +105,13 @@ func (a *answer) write(p []byte, last bool) error {
 		a.pending = append(a.pending, p...)
 	}
 	return nil
+}
+
+// pad is Question.Pad.
+func (a *answer) pad(n int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.padding = min(a.padding+n, bulk)
 }
 
 func (a *answer) farAhead() bool { return a.chunks.Unread() >= maxUnread }
@@ -194,6 +202,10 @@ func (a *answer) flush(b *link.Batch, p []byte) {
 		a.started = true
 	}
 	plain.B = bhttp.AppendContent(plain.B, p, a.finished)
+	if a.padding > 0 && len(p) > 0 {
+		a.chunks.Pad(a.padding)
+		a.padding = 0
+	}
 	a.seal(b, plain.B, a.finished)
 	clear(plain.B)
 	plain.Free()

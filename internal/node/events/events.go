@@ -74,6 +74,19 @@ func isOnlyText(c chat.Choice) bool {
 		d.Role == "" && d.Refusal == "" && d.Thought() == "" && len(d.ToolCalls) == 0 && d.FunctionCall == nil
 }
 
+// tokenSize is what a token counts for. A tick's tokens seldom average more.
+const tokenSize = 8
+
+// Padding returns what an event of some size lacks of that of any other with as many tokens. With it the size of a flush follows
+// the number of tokens, and not their letters, nor whether they are words, reasoning or a call.
+func (w *Writer) Padding(size, tokens int) int {
+	frame := len(w.head) + 128
+	if w.marksHead() {
+		frame = 24
+	}
+	return max(frame+tokens*tokenSize-size, 0)
+}
+
 // AppendEnd appends the event with the usage, if there is any, and the stream's last.
 func (w *Writer) AppendEnd(dst []byte, usage *chat.Usage) []byte {
 	if usage != nil {

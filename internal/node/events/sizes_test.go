@@ -13,31 +13,37 @@ import (
 )
 
 // rooms returns the room of each flush of an answer that has so many tokens in each tick. Its first flush has all the fields that a node adds.
-func rooms(perTick int, delta func(text string, first bool) *chat.Output) (rooms []int) {
-	w := NewWriter(chat.Completion{ID: "chatcmpl-0123456789abcdef", Created: 1 << 31, Model: "meta-llama/Llama-3.1-8B-Instruct"}, true)
+func rooms(perTick int, short bool, delta func(text string, first bool) *chat.Output) (rooms []int) {
+	w := NewWriter(chat.Completion{ID: "chatcmpl-0123456789abcdef", Created: 1 << 31, Model: "meta-llama/Llama-3.1-8B-Instruct"}, short)
 	head := bhttp.Response{Status: 200, Header: bhttp.Fields{{Name: "content-type", Value: chat.StreamType}, {Name: envelope.KeptField, Value: envelope.Kept{}.String()}}}
-	least := 256
-	for tick := range 100 {
+	least, longest := 256, 1+rand.N(7)
+	for tick := range 20 {
 		var plain []byte
-		text := strings.Repeat("a", 1+rand.N(12))
+		text := strings.Repeat("a", 1+rand.N(8))
 		if tick == 0 {
 			plain = head.AppendHead(nil, bhttp.Indeterminate)
 		}
 		for range min(tick, 1) * (perTick - 1) {
-			text += strings.Repeat("a", 1+rand.N(12))
+			text += strings.Repeat("a", 1+rand.N(longest))
 		}
 		events := w.AppendChoice(nil, chat.Choice{Delta: delta(text, tick == 0)})
-		if tick == 99 {
+		padding := w.Padding(len(events), 1+min(tick, 1)*(perTick-1))
+		if tick == 19 {
 			events = w.AppendEnd(w.AppendChoice(events, chat.Choice{Delta: new(chat.Output), FinishReason: new("tool_calls")}), &chat.Usage{PromptTokens: 99999, TotalTokens: 99999})
 		}
-		least = layout.Bucket(len(bhttp.AppendContent(plain, events, tick == 99)), least)
+		least = layout.Bucket(len(bhttp.AppendContent(plain, events, tick == 19))+padding, least)
 		rooms = append(rooms, least)
 	}
 	return rooms
 }
 
-// Up to 100 tokens a second, the sizes show neither the tokens' number and lengths, nor whether they are words, reasoning or a call.
-func TestEveryFlushOfAnOrdinaryAnswerHasTheLeastRoom(t *testing.T) {
+// Sizes show neither the tokens' lengths, nor whether they are words, reasoning or a call. With phrases and up to 130 tokens a second, they show nothing.
+func TestTheSizesOfFlushesFollowOnlyTheNumberOfTokens(t *testing.T) {
+	type pace struct {
+		perTick int
+		short   bool
+	}
+	seen := map[pace][]int{}
 	role := map[bool]string{true: chat.Assistant}
 	for kind, delta := range map[string]func(string, bool) *chat.Output{
 		"words": func(text string, first bool) *chat.Output { return &chat.Output{Role: role[first], Content: &text} },
@@ -52,9 +58,15 @@ func TestEveryFlushOfAnOrdinaryAnswerHasTheLeastRoom(t *testing.T) {
 			return &chat.Output{Role: role[first], ToolCalls: []chat.OutputCall{call}}
 		},
 	} {
-		for perTick := 1; perTick <= 15; perTick++ {
-			if got := rooms(perTick, delta); slices.Max(got) != 256 {
-				t.Errorf("%s at %d tokens a tick has the rooms %v", kind, perTick, got)
+		for perTick := 1; perTick <= 130; perTick += 1 + perTick/16 {
+			for _, short := range []bool{false, true} {
+				got, at := rooms(perTick, short, delta), pace{perTick, short}
+				if seen[at] == nil {
+					seen[at] = got
+				}
+				if !slices.Equal(got, seen[at]) || short && perTick <= 20 && slices.Max(got) != 256 {
+					t.Fatalf("%s at %+v has the rooms %v, and another answer %v", kind, at, got, seen[at])
+				}
 			}
 		}
 	}

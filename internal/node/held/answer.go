@@ -69,6 +69,15 @@ func (a *Answer[W]) Append(content []byte, last bool, now time.Time) {
 	}
 }
 
+// Pad gives the next flush the room of one with n more bytes.
+func (a *Answer[W]) Pad(n int) {
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	if a.sealer != nil {
+		a.sealer.Pad(n)
+	}
+}
+
 // Fail ends the answer with a last chunk that gives the phone the cause.
 func (a *Answer[W]) Fail(cause problem.Code, now time.Time) {
 	a.table.mu.Lock()

@@ -90,6 +90,7 @@ func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc
 			return &serverConn{Conn: conn}, nil
 		},
 		DisableCompression: true,
+		ReadBufferSize:     readSize,
 		// llama.cpp hangs up unannounced after a streamed answer, which would fail a request that had just taken that connection.
 		// And stopWritingAfter must reach no other call.
 		DisableKeepAlives: true,

@@ -50,6 +50,7 @@ type eventReply struct {
 	out                node.Answer
 	withUsage, phrases bool
 	events             *events.Writer // nil until the first event
+	pad                func(n int)
 	buffer             []byte
 }
 
@@ -71,6 +72,10 @@ func (r *eventReply) add(choice chat.Choice, e *ending) error {
 		delta.Role = ""
 	}
 	r.buffer = r.events.AppendChoice(r.buffer, chat.Choice{Delta: &delta, Logprobs: choice.Logprobs})
+	if r.pad != nil {
+		r.pad(r.events.Padding(len(r.buffer), e.unsent))
+	}
+	e.unsent = 0
 	_, err := r.out.Write(r.buffer)
 	return err
 }

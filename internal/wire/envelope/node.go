@@ -161,6 +161,7 @@ type ResponseSealer struct {
 	head   []byte // until it has left
 	cipher *chunk.Counter
 	least  int // the smallest room of the next flush
+	extra  int // what the next flush counts for, besides its content
 	total  int // room so far
 }
 
@@ -194,11 +195,14 @@ func (s *ResponseSealer) AppendFailure(dst []byte, cause problem.Code) []byte {
 	return chunk.Seal(append(dst, s.TakeHead()...), s.cipher, plaintext, true)
 }
 
+// Pad gives the next flush the room of one with n more bytes.
+func (s *ResponseSealer) Pad(n int) { s.extra += n }
+
 // Append implements stream.Codec. It never fails.
 func (s *ResponseSealer) Append(dst, src []byte, end bool) ([]byte, error) {
 	dst = append(dst, s.TakeHead()...)
-	room := layout.Bucket(len(src), s.least)
-	s.least = min(room, maxStickyRoom)
+	room := layout.Bucket(len(src)+s.extra, s.least)
+	s.least, s.extra = min(room, maxStickyRoom), 0
 	s.total += room
 	if end && s.total > ChunkRoom {
 		room += layout.RoundUp(s.total, min(layout.Step(s.total), maxTailStep)) - s.total

@@ -113,6 +113,28 @@ func TestChunksKeepThePaceWhateverTheEngineDoes(t *testing.T) {
 	})
 }
 
+func TestAFlushThatItsEngineHasPaddedIsLargerForGood(t *testing.T) {
+	simulateNode(t, "", func(t *testing.T, n direct) {
+		n.engine = func(_ context.Context, q *node.Question, a node.Answer) error {
+			a.Write([]byte("x"))
+			for _, padding := range []int{0, 0, 300, 0, 0} {
+				time.Sleep(time.Until(q.NextTick(time.Now())) + time.Millisecond)
+				q.Pad(padding)
+				a.Write([]byte("x"))
+			}
+			time.Sleep(time.Until(q.NextTick(time.Now())) + time.Millisecond)
+			return nil
+		}
+		g := n.ask(n.sealed(0))
+		if err := <-g.ended; err != nil || len(g.sizes) < 6 {
+			t.Fatalf("got chunks of %v bytes, and %v", g.sizes, err)
+		}
+		if before := g.sizes[len(g.sizes)-5:]; before[1] != before[0]+256 || before[2] != before[1] || before[3] != before[1] {
+			t.Errorf("got chunks of %v bytes", g.sizes)
+		}
+	})
+}
+
 func TestAPhoneHearsFromASlowEngineAtEveryHeartbeat(t *testing.T) {
 	simulateNode(t, "", func(t *testing.T, n direct) {
 		n.engine = thinks(5 * time.Second)

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Estimates how many bits an answer's flush sizes tell of its words, for answers of 100 ticks that all have the same timing.
+
+It prints the mean and the worst over model names of 4 to 64 letters, since each name puts the buckets' edges elsewhere.
+"""
+import collections, math, random
+
+LENGTHS = [4, 5, 3, 4, 3, 2, 4, 3, 1, 4, 4, 7, 4, 5, 7, 1, 3, 3, 4, 2]  # of the mock's tokens
+EVENT, HEAD, ANSWERS = 175, 52, 200  # an event without its model's name and text; what the first flush has besides
+FORMS = {
+    "an event a token": lambda name, tokens, letters: tokens * (EVENT + name) + letters,
+    "an event a tick": lambda name, tokens, letters: min(tokens, 1) * (EVENT + name) + letters,
+    "phrases": lambda name, tokens, letters: min(tokens, 1) * 15 + letters,
+    "a tick, padded": lambda name, tokens, letters: min(tokens, 1) * (EVENT + name) + max(letters, 54 + 8 * tokens),
+    "phrases, padded": lambda name, tokens, letters: max(15 + letters, 24 + 8 * tokens),
+}
+
+
+def bucket(n):
+    power = 1 << (n - 1).bit_length()
+    return power if power <= 8192 else -(-n // (power // 8)) * (power // 8)
+
+
+def trace(form, name, ticks):
+    least, rooms = 256 if "phrases" in form else bucket(HEAD + EVENT + name + 4), []
+    for tokens, letters in ticks:
+        rooms.append(max(bucket(2 + FORMS[form](name, tokens, letters)), least))
+        least = min(rooms[-1], 4096)
+    return tuple(rooms)
+
+
+print("tokens/s" + "".join("%20s" % form for form in FORMS))
+for rate in 5, 20, 50, 100, 150, 200, 300, 400, 500, 800:
+    counts = [int((t + 1) * rate * 0.15) - int(t * rate * 0.15) for t in range(100)]
+    answers = [[(n, sum(random.choices(LENGTHS, k=n))) for n in counts] for _ in range(ANSWERS)]
+    print("%8d" % rate, end="")
+    for form in FORMS:
+        seen = [collections.Counter(trace(form, name, ticks) for ticks in answers).values() for name in range(4, 65)]
+        bits = [sum(n / ANSWERS * math.log2(ANSWERS / n) for n in traces) for traces in seen]
+        print("%14.2f; %4.1f" % (sum(bits) / len(bits), max(bits)), end="")
+    print()
