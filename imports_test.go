@@ -38,7 +38,8 @@ const phoneLinks = `. base/ phone/ verify/
 // mayLink holds all that each program of a trusted or independent party may link besides the standard library.
 // A name is a package under internal, or a tree of them if it ends in a slash, or else another module.
 var mayLink = map[string]string{
-	"./mobile": phoneLinks,
+	"./mobile":    phoneLinks,
+	"./clients/c": phoneLinks + " ./mobile",
 	// The proxy, which apps in other languages carry, links only the phone.
 	"./cmd/blindlot-proxy": phoneLinks,
 	// The node is what is attested, so each line that it links must be audited.
@@ -58,7 +59,9 @@ var mayLink = map[string]string{
 // goList returns the fields of each line that "go list" prints, with this module's packages named as in the tables.
 func goList(t *testing.T, args ...string) (rows [][]string) {
 	t.Helper()
-	out, err := exec.CommandContext(t.Context(), "go", append([]string{"list"}, args...)...).Output()
+	list := exec.CommandContext(t.Context(), "go", append([]string{"list"}, args...)...)
+	list.Env = append(os.Environ(), "CGO_ENABLED=1") // Listing the C library needs this, but no C compiler.
+	out, err := list.Output()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -112,10 +115,10 @@ func TestEachProgramLinksOnlyWhatItMay(t *testing.T) {
 }
 
 // An app's makers must audit what the phone links, so its size is a promise. Blank lines and comments count.
-// An app links one of the two fronts: the root package in Go, and the binding in Kotlin or Swift.
+// An app links one of three fronts: the root package in Go, the binding in Kotlin, and the C library in Swift.
 func TestEachLineThatThePhoneLinksFitsInItsLimit(t *testing.T) {
 	const limit = 30_000
-	for _, front := range []string{".", "./mobile"} {
+	for _, front := range []string{".", "./mobile", "./clients/c"} {
 		lines := linkedLines(t, front)
 		t.Logf("%q links %d lines of this module", front, lines)
 		if lines == 0 || lines >= limit {
@@ -126,7 +129,7 @@ func TestEachLineThatThePhoneLinksFitsInItsLimit(t *testing.T) {
 
 func linkedLines(t *testing.T, pkg string) (lines int) {
 	t.Helper()
-	const files = `{{if and .Module .Module.Main}}{{.ImportPath}}{{range .GoFiles}} {{.}}{{end}}{{end}}`
+	const files = `{{if and .Module .Module.Main}}{{.ImportPath}}{{range .GoFiles}} {{.}}{{end}}{{range .CgoFiles}} {{.}}{{end}}{{end}}`
 	for _, row := range goList(t, "-deps", "-f", files, pkg) {
 		folder := row[0]
 		if !strings.HasPrefix(folder, ".") {

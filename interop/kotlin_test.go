@@ -11,7 +11,7 @@ import (
 func TestKotlinOnTheJVM(t *testing.T) {
 	t.Parallel()
 	_, sample, _ := strings.Cut(string(must(os.ReadFile("../kotlin/src/test/kotlin/Sample.kt"))), "as this file.\n")
-	if shown := manualBlock(t, "kotlin", "suspend fun send"); shown != sample {
+	if shown := blockIn(t, "../docs/android.md", "kotlin", "suspend fun send"); shown != sample {
 		t.Errorf("the manual's sample is not Sample.kt:\n%s", shown)
 	}
 	need(t, "kotlinc", "javac", "cc")

@@ -1,5 +1,5 @@
-// Package mobile is the client in types that gomobile can bind, for Kotlin and Swift.
-// The folder kotlin holds a library over it, with coroutines.
+// Package mobile is the client in types that gomobile can bind. The Kotlin library in kotlin is built on it,
+// and so is the C library in clients/c, which the Swift package calls.
 //
 // Calls that ask block, so make them off the main thread. Every error's message starts with a stable
 // code, which ErrorCode extracts.

@@ -1,8 +1,5 @@
 package example.larchmere.blindlot
 
-import java.io.File
-import java.util.concurrent.Executors
-import kotlin.time.Duration
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.Job
 import kotlinx.coroutines.NonCancellable
@@ -17,6 +14,9 @@ import mobile.Call
 import mobile.Conversation
 import mobile.Mobile
 import mobile.Reply
+import java.io.File
+import java.util.concurrent.Executors
+import kotlin.time.Duration
 
 /**
  * Asks private questions for one device. Make one for the app, and use it from any coroutine: no call blocks its thread.
@@ -24,7 +24,7 @@ import mobile.Reply
  * A failed call throws [BlindlotException]. Cancelling a coroutine ends its call, and frees the node.
  * A `timeout` bounds a whole call. Without one, the client tries for 30 s to get an answer started.
  */
-public class Blindlot private constructor(private val client: mobile.Client, private val accountCalls: Job) {
+public class Blindlot private constructor(private val client: mobile.Client, private val lifetime: Job) {
     public companion object {
         /**
          * Returns a client for the contents of a device.json, with its state in a private folder that is not backed up.
@@ -32,12 +32,11 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
          * [account] gives the user's JWT, or null if the user is signed out. An exception from it counts as an outage.
          * Without it, the client uses the `account_token` in [config].
          */
-        public suspend fun open(config: ByteArray, stateDir: File, account: (suspend () -> String?)? = null): Blindlot =
-            withContext(Dispatchers.IO) {
-                val accountCalls = SupervisorJob()
-                val bound = account?.let { Account { runBlocking(accountCalls) { account().orEmpty() } } }
-                Blindlot(typed { Mobile.newClient(config, Mobile.dirStorage(stateDir.path), bound) }, accountCalls)
-            }
+        public suspend fun open(config: ByteArray, stateDir: File, account: (suspend () -> String?)? = null): Blindlot = withContext(Dispatchers.IO) {
+            val lifetime = SupervisorJob()
+            val bound = account?.let { Account { runBlocking(lifetime) { account().orEmpty() } } }
+            Blindlot(typed { Mobile.newClient(config, Mobile.dirStorage(stateDir.path), bound) }, lifetime)
+        }
     }
 
     /** Whether one party holds all of this fleet's keys. A release build should check that it is false. */
@@ -99,15 +98,13 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
         textOf(timeout, onVerified) { open(question.encodeToByteArray()) }
 
     /** Returns the whole answer to a question that stands alone. */
-    public suspend fun ask(question: String, timeout: Duration? = null): Answer =
-        newCall(timeout).await { answerOf(ask(question.encodeToByteArray())) }
+    public suspend fun ask(question: String, timeout: Duration? = null): Answer = newCall(timeout).await { answerOf(ask(question.encodeToByteArray())) }
 
     /** Sends the JSON of an OpenAI chat completion request, as for tools or a schema. The answer's text is the response's JSON. */
-    public suspend fun complete(request: String, timeout: Duration? = null, chatName: String = ""): Answer =
-        newCall(timeout).await {
-            nameChat(chatName)
-            answerOf(chat(request.encodeToByteArray(), null))
-        }
+    public suspend fun complete(request: String, timeout: Duration? = null, chatName: String = ""): Answer = newCall(timeout).await {
+        nameChat(chatName)
+        answerOf(chat(request.encodeToByteArray(), null))
+    }
 
     /** Fetches tokens unless the wallet holds a whole batch. Call it from a background job, off peak. */
     public suspend fun refill(): Unit = newCall(null).await { refill() }
@@ -119,8 +116,12 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
     public suspend fun status(): Status = withContext(Dispatchers.IO) {
         val status = typed { client.status() }
         Status(
-            status.tokens.toInt(), status.redraws.toInt(), status.steeringSuspected, status.evidence,
-            status.dailyQuota.toInt().takeIf { it > 0 }, status.questionsLeft.toInt().takeIf { it >= 0 },
+            status.tokens.toInt(),
+            status.redraws.toInt(),
+            status.steeringSuspected,
+            status.evidence,
+            status.dailyQuota.toInt().takeIf { it > 0 },
+            status.questionsLeft.toInt().takeIf { it >= 0 },
         )
     }
 
@@ -129,8 +130,13 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
         try {
             typed { client.close() }
         } finally {
-            accountCalls.cancel()
+            lifetime.cancel()
         }
+    }
+
+    /** Closes [resource] when this client has closed. */
+    internal fun closeWith(resource: AutoCloseable) {
+        lifetime.invokeOnCompletion { resource.close() }
     }
 
     // The binding takes 0 for no limit, so a timeout that has already run out becomes the shortest one.

@@ -1,12 +1,5 @@
 package example.larchmere.blindlot
 
-import java.io.File
-import java.io.IOException
-import java.util.Base64
-import java.util.concurrent.CountDownLatch
-import kotlin.system.exitProcess
-import kotlin.time.Duration.Companion.milliseconds
-import kotlin.time.Duration.Companion.minutes
 import kotlinx.coroutines.CompletableDeferred
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.async
@@ -20,6 +13,13 @@ import kotlinx.coroutines.flow.toList
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withTimeout
+import java.io.File
+import java.io.IOException
+import java.util.Base64
+import java.util.concurrent.CountDownLatch
+import kotlin.system.exitProcess
+import kotlin.time.Duration.Companion.milliseconds
+import kotlin.time.Duration.Companion.minutes
 
 // interop/kotlin_test.go runs these against one node, whose model repeats each question after "Echo:".
 
