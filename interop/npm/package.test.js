@@ -9,7 +9,7 @@ import net from "node:net";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createOpenAI } from "@ai-sdk/openai";
-import { BlindlotError, codeOf, connect, isRefusal } from "@larchmere/blindlot";
+import { advice, BlindlotError, codeOf, connect, isRefusal } from "@larchmere/blindlot";
 import { generateText, streamText } from "ai";
 import OpenAI from "openai";
 
@@ -32,6 +32,13 @@ test("the codes are those of the Go client", () => {
     assert.equal(isRefusal(code), refusals.includes(code));
   }
   assert.equal(codeOf({ code: "ENOENT" }), undefined);
+});
+
+test("the advice is that of the Go client", () => {
+  const source = fs.readFileSync(process.env.CODES, "utf8");
+  const codes = [...source.matchAll(/(\w+) +Code = "(.*)"/g)];
+  assert.ok(codes.length > 20);
+  for (const [, name, code] of codes) assert.equal(advice(code), new RegExp(`\t${name}: +"(.*)",`).exec(source)?.[1] ?? "");
 });
 
 test("a model chooses its pool", async () => {

@@ -1,4 +1,4 @@
-import { chatHeaders, connect } from "./browser.js";
+import { advice, BlindlotError, chatHeaders, codeOf, connect } from "./browser.js";
 
 /** @typedef {import("./browser.js").Details} Details */
 /** @typedef {{ question: string, answer: string, details: Details | undefined }} Turn */
@@ -21,6 +21,7 @@ const input = find("textarea", HTMLTextAreaElement);
 const sendButton = find("#send", HTMLButtonElement);
 const stopButton = find("#stop", HTMLButtonElement);
 const newButton = find("#new", HTMLButtonElement);
+const view = find("main", HTMLElement);
 const turns = find("#turns", HTMLElement);
 const status = find("#status", HTMLElement);
 
@@ -37,10 +38,28 @@ const newChat = () => ({ name: crypto.randomUUID(), turns: [], draft: "" });
 let chat = JSON.parse(sessionStorage.getItem("chat") ?? "null") ?? newChat();
 const save = () => sessionStorage.setItem("chat", JSON.stringify(chat));
 
-/** @param {unknown} what */
+/** Keeps what is in the box through a reload. */
+function saveDraft() {
+  chat.draft = input.value.slice(0, maxQuestion + 1); // enough to stay too long, so that half a question is never sent
+  save();
+}
+
+/** An error whose message is meant for the user. */
+class Notice extends Error {}
+
+/** Shows a text, or what the user can do about an error. The error itself is for programmers. @param {unknown} what */
 function report(what) {
-  status.textContent = what instanceof Error ? what.message : String(what);
-  status.classList.toggle("failed", what instanceof Error);
+  const failed = typeof what !== "string";
+  status.textContent = !failed ? what : what instanceof Notice ? what.message : advice(codeOf(what) ?? "unavailable");
+  status.classList.toggle("failed", failed);
+  if (failed) console.warn(what);
+}
+
+/** Changes a turn, and keeps its end in view unless the user has scrolled away. @param {HTMLElement} article @param {() => void} change */
+function grow(article, change) {
+  const following = article.getBoundingClientRect().bottom <= view.getBoundingClientRect().bottom + 8;
+  change();
+  if (following) article.scrollIntoView(false);
 }
 
 /** @param {string} question @param {string} answer */
@@ -73,7 +92,6 @@ function showDetails(article, details) {
   }
   find("a", HTMLAnchorElement, article).href = URL.createObjectURL(new Blob([receipt], { type: "application/json" }));
   find("details", HTMLElement, article).hidden = false;
-  article.scrollIntoView(false);
 }
 
 /**
@@ -82,7 +100,7 @@ function showDetails(article, details) {
  * @returns {AsyncGenerator<string>}
  */
 async function* textOf(response) {
-  if (!response.ok || !response.body) throw new Error((await response.json()).error.message);
+  if (!response.ok || !response.body) throw new Error("the question failed", { cause: await response.json() });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let unfinished = "", piece; !(piece = await reader.read()).done; ) {
     const lines = (unfinished + piece.value).split("\n");
@@ -90,12 +108,12 @@ async function* textOf(response) {
     for (const line of lines) {
       if (!/^data: ?\{/.test(line)) continue;
       const event = JSON.parse(line.slice("data:".length));
-      if (event.error) throw new Error(event.error.message);
+      if (event.error) throw new Error("the answer failed", { cause: event });
       const choice = event.choices?.[0];
       const reason = choice?.finish_reason;
-      if (reason === "length") throw new Error("truncated: the answer was longer than the model may write. Ask for less.");
-      if (reason && reason !== "stop") throw new Error("truncated: the model stopped before the answer's end.");
-      yield choice?.delta?.content ?? "";
+      if (reason === "length") throw new BlindlotError("truncated", "the answer met the model's limit");
+      if (reason && reason !== "stop") throw new Notice("The model stopped before the answer's end, so do not rely on it.");
+      yield (choice?.delta?.content ?? "") + (choice?.delta?.refusal ?? "");
     }
   }
 }
@@ -107,9 +125,7 @@ async function ask(client, question, article, signal) {
   const response = await client.fetch("chat/completions", { method: "POST", headers: chatHeaders(chat.name), body, signal });
   let answer = "";
   for await (const text of textOf(response)) {
-    const following = article.getBoundingClientRect().bottom <= turns.getBoundingClientRect().bottom + 8; // or else the user is reading an earlier turn
-    find(".answer", HTMLElement, article).textContent = answer += text;
-    if (following) article.scrollIntoView(false);
+    grow(article, () => (find(".answer", HTMLElement, article).textContent = answer += text));
   }
   return { question, answer, details: await client.details(response.headers.get("X-Request-Id") ?? "") };
 }
@@ -122,12 +138,16 @@ function setBusy(busy) {
 
 /** @param {import("./browser.js").Client} client */
 async function send(client) {
-  if (input.value.length > maxQuestion) throw new Error(`That question is too long. This page takes ${maxQuestion.toLocaleString("en")} characters.`);
+  if (input.value.length > maxQuestion) throw new Notice(`That question is too long. This page takes ${maxQuestion.toLocaleString("en")} characters.`);
   if (input.value.trim() === "") return;
   const question = (chat.draft = input.value);
   const article = showTurn(question, "");
   const stop = new AbortController();
-  stopButton.onclick = () => stop.abort("Stopped.");
+  let stoppedByKey = false;
+  stopButton.onclick = (event) => {
+    stoppedByKey = event.detail === 0;
+    stop.abort("Stopped.");
+  };
   article.ariaBusy = "true";
   input.value = "";
   setBusy(true);
@@ -135,7 +155,7 @@ async function send(client) {
   try {
     save();
     const turn = await ask(client, question, article, stop.signal);
-    showDetails(article, turn.details);
+    grow(article, () => showDetails(article, turn.details));
     chat = { name: chat.name, turns: [...chat.turns, turn], draft: "" };
   } catch (error) {
     // Part of an answer may mislead, so none of it stays. The question goes back in the box.
@@ -146,12 +166,15 @@ async function send(client) {
   }
   article.ariaBusy = "false";
   setBusy(false);
-  input.focus();
+  // Enter in the box sends, so a key that has pressed Stop must not land there.
+  (stoppedByKey ? status : input).focus({ preventScroll: true });
   save();
 }
 
 for (const { question, answer, details } of chat.turns) showDetails(showTurn(question, answer), details);
+turns.scrollIntoView(false);
 input.value = chat.draft;
+input.addEventListener("input", saveDraft);
 try {
   const client = await connect({ config: await (await fetch("device.json")).arrayBuffer(), state: "chat" });
   find("#development", HTMLElement).hidden = !client.development;
@@ -159,7 +182,7 @@ try {
   input.addEventListener("keydown", (event) => {
     if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
     event.preventDefault();
-    sendButton.click();
+    if (!event.repeat) sendButton.click();
   });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
@@ -173,7 +196,7 @@ try {
   }, { capture: true });
   newButton.onclick = () => {
     chat = newChat();
-    save();
+    saveDraft();
     turns.replaceChildren();
     report("");
   };

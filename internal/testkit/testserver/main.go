@@ -6,7 +6,7 @@
 // it is cancelled. "working" gets the number of other answers being written.
 // "crash" ends the server, and after "hang" it answers nothing. "limit" is cut
 // at the limit of tokens, "filtered" by a filter, and "think" gets only reasoning. "call ARGUMENTS" calls the first tool.
-// "too long" is refused as a request that exceeds the context window.
+// "too long" is refused as a request that exceeds the context window, and "refuse" gets only a refusal.
 // With --defect it "fails" every answer after the first word, "crawls" at 3 s a word, or "garbles" the words. After "slow down" it crawls too.
 // It locks any file that $DEVICE names, as a real server fills a GPU, and exits if another server of its seat has.
 //
@@ -113,6 +113,10 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 	w.Header().Set("Content-Type", "text/event-stream")
 	if text == "think" {
 		fmt.Fprint(w, `data: {"choices":[{"delta":{"reasoning_content":"hm"},"finish_reason":"stop"}]}`+"\n\n")
+		return
+	}
+	if text == "refuse" {
+		fmt.Fprint(w, `data: {"choices":[{"delta":{"refusal":"I cannot help with that."},"finish_reason":"stop"}]}`+"\n\n")
 		return
 	}
 	if arguments, ok := strings.CutPrefix(text, "call "); ok && len(req.Tools) > 0 {
