@@ -36,7 +36,7 @@ FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go interna
 
 .PHONY: build node demo demo-model model test lint unit unit-simulated unit-product unit-planner unit-drill unit-experiments
 .PHONY: check simulate
-.PHONY: vllm e2e-vllm e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm lint-python lint-npm demo-web page clean
+.PHONY: vllm e2e-vllm e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm npm-files lint-python lint-npm demo-web page clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -93,11 +93,11 @@ $(PYTHON_TOOLS)/installed: clients/python/lint-requirements.txt
 lint-python: $(PYTHON_TOOLS)/installed
 	$(PYTHON_TOOLS)/bin/ruff check --no-cache --config clients/python/ruff.toml $(PYTHON_SOURCES)
 	$(PYTHON_TOOLS)/bin/ruff format --no-cache --config clients/python/ruff.toml --diff $(PYTHON_SOURCES)
-	$(PYTHON_TOOLS)/bin/mypy --strict --cache-dir $(PYTHON_TOOLS)/cache clients/python/blindlot
+	$(PYTHON_TOOLS)/bin/mypy --strict --cache-dir $(PYTHON_TOOLS)/cache clients/python/blindlot clients/python/build_backend.py
 	$(PYTHON_TOOLS)/bin/mypy --strict --ignore-missing-imports --cache-dir $(PYTHON_TOOLS)/cache scripts/vllm scripts/gpu
 
 $(NPM_TOOLS)/installed: clients/npm/package-lock.json
-	cd clients/npm && npm ci --no-audit --no-fund --ignore-scripts --loglevel=error
+	cd clients/npm && npm ci --include=dev --no-audit --no-fund --ignore-scripts --loglevel=error
 	touch $@
 
 # Needs Node.js, so it is no part of lint.
@@ -210,14 +210,17 @@ dist:
 clients: wheel npm
 
 # The npm package. Building it needs Node.js.
-npm: $(NPM_TOOLS)/installed
+npm: npm-files
+	cd packaging && GOOS= GOARCH= go run . -version $(VERSION) -commit $(COMMIT) -date $(SOURCE_DATE_EPOCH) \
+		-bin $(abspath $(DIST)/npm) -out $(abspath $(DIST)) npm
+	rm -rf $(DIST)/npm
+
+# Its files. npm runs this when it installs the package from git.
+npm-files: $(NPM_TOOLS)/installed
 	rm -rf $(DIST)/npm
 	GOOS=js GOARCH=wasm GOWASM= $(BUILD) -tags nethttpomithttp2 -ldflags='-buildid= -s -w' -o $(DIST)/npm/blindlot.wasm ./clients/npm/wasm
 	cp "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $(DIST)/npm/
 	$(NPM_TOOLS)/.bin/tsc -p clients/npm --outDir $(DIST)/npm
-	cd packaging && GOOS= GOARCH= go run . -version $(VERSION) -commit $(COMMIT) -date $(SOURCE_DATE_EPOCH) \
-		-bin $(abspath $(DIST)/npm) -out $(abspath $(DIST)) npm
-	rm -rf $(DIST)/npm
 
 # The Python wheel, for Linux on GOARCH. Building it needs no Python.
 wheel:
@@ -225,6 +228,8 @@ wheel:
 	cd packaging && GOOS= GOARCH= go run . -version $(VERSION) -commit $(COMMIT) -date $(SOURCE_DATE_EPOCH) \
 		-os linux -arch $(shell go env GOARCH) -bin $(abspath $(DIST)/wheel) -out $(abspath $(DIST)) wheel
 	rm -r $(DIST)/wheel
+
+include clients/phones.mk
 
 images:
 	$(call package,images,linux)

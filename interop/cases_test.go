@@ -25,6 +25,9 @@ type call struct {
 	Stream bool   `json:"stream"`
 	// Then is what the app does once it has some text: "cancel" the answer, "abort" it as a deadline does and read on, or "kill" the client's Go side.
 	Then string `json:"then"`
+	// Only the clients that convert files take these. Part is the message's whole content, which Responses sends through that API.
+	Part      object `json:"part"`
+	Responses bool   `json:"responses"`
 }
 
 // An outcome is what the app saw.
@@ -179,37 +182,47 @@ func wantWhole(t *testing.T, got outcome, text string) {
 	}
 }
 
-// To add a client, add its driver here. See pipeDriver.
-var drivers = map[string]func(*testing.T) device{
-	"go":           goDriver,
-	"node":         func(t *testing.T) device { return pipeDriver(t, node(t, "driver.js", "node")) },
-	"chromium":     func(t *testing.T) device { return pipeDriver(t, chromium(t, "driver.js", "chromium")) },
-	"python":       func(t *testing.T) device { return pipeDriver(t, python(t, "driver.py", "sync")) },
-	"python-async": func(t *testing.T) device { return pipeDriver(t, python(t, "driver.py", "async")) },
+// A driverOf is how the cases reach one client.
+type driverOf struct {
+	start     func(*testing.T) device
+	inProcess bool // the Go side is part of the app's own process, so it cannot be killed alone
+}
+
+// To add a client, add its driver here. See pipeDriver. TestSwift and TestAndroid play the cases too.
+var drivers = map[string]driverOf{
+	"go":           {start: goDriver, inProcess: true},
+	"node":         {start: func(t *testing.T) device { return pipeDriver(t, node(t, "driver.js", "node")) }},
+	"chromium":     {start: func(t *testing.T) device { return pipeDriver(t, chromium(t, "driver.js", "chromium")) }},
+	"python":       {start: func(t *testing.T) device { return pipeDriver(t, python(t, "driver.py", "sync")) }},
+	"python-async": {start: func(t *testing.T) device { return pipeDriver(t, python(t, "driver.py", "async")) }},
 }
 
 func TestEveryClientPassesTheSameCases(t *testing.T) {
 	t.Parallel()
-	for name, start := range drivers {
+	for name, client := range drivers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			states, echo := t.TempDir(), echoCluster(t)
-			driver := start(t) // last, so that its clients end before their folders and their fleet do
-			for i, c := range clientCases {
-				for _, stream := range []bool{false, true} {
-					t.Run(fmt.Sprintf("%s/stream=%v", c.name, stream), func(t *testing.T) {
-						if name == "go" && c.name == "a killed Go side" {
-							t.Skip("the Go client is the app's own process")
-						}
-						fleet := echo
-						if c.builtin {
-							fleet = runningCluster(t)
-						}
-						c.play(t, driver, fleet, filepath.Join(states, fmt.Sprint(i, stream)), stream)
-					})
-				}
-			}
+			playCases(t, client)
 		})
+	}
+}
+
+func playCases(t *testing.T, client driverOf) {
+	states, echo := t.TempDir(), echoCluster(t)
+	driver := client.start(t) // last, so that its clients end before their folders and their fleet do
+	for i, c := range clientCases {
+		for _, stream := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/stream=%v", c.name, stream), func(t *testing.T) {
+				if client.inProcess && c.name == "a killed Go side" {
+					t.Skip("the Go side is the app's own process")
+				}
+				fleet := echo
+				if c.builtin {
+					fleet = runningCluster(t)
+				}
+				c.play(t, driver, fleet, filepath.Join(states, fmt.Sprint(i, stream)), stream)
+			})
+		}
 	}
 }
 

@@ -34,6 +34,9 @@ var installNPM = sync.OnceValue(func() error {
 			err = errors.Join(err, os.Symlink(must(filepath.Abs(filepath.Join("js", folder, "node_modules", name))), filepath.Join(modules, name)))
 		}
 	}
+	for _, decoder := range []string{"@audio", "@hyzyla", "jpeg-js", "libheif-js"} {
+		err = errors.Join(err, os.Symlink(must(filepath.Abs("js/node_modules/"+decoder)), filepath.Join(app, "node_modules", decoder)))
+	}
 	return err
 })
 
@@ -56,8 +59,8 @@ func chromium(t testing.TB, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// nodeTest runs a script of node:test.
-func nodeTest(t *testing.T, cmd *exec.Cmd, env ...string) {
+// runTests runs tests in another language, for at most ten minutes.
+func runTests(t *testing.T, cmd *exec.Cmd, env ...string) {
 	t.Helper()
 	cmd.Env, cmd.Stdout = append(cmd.Environ(), env...), t.Output()
 	check(t, cmd.Start())
@@ -86,7 +89,7 @@ func TestNPMUnderNode(t *testing.T) {
 		})
 		t.Run("cut answers with SDK "+version, func(t *testing.T) {
 			cmd := node(t, filepath.Join(folder, "cuts.test.js"))
-			nodeTest(t, cmd, "ECHO="+echo.Device, "STATE="+t.TempDir(), "PROXY="+echo.proxy(t), "DOCS="+must(filepath.Abs("../docs")), "MAJOR="+version)
+			runTests(t, cmd, "ECHO="+echo.Device, "STATE="+t.TempDir(), "PROXY="+echo.proxy(t), "DOCS="+must(filepath.Abs("../docs")), "MAJOR="+version)
 		})
 	}
 
@@ -98,14 +101,14 @@ func TestNPMUnderNode(t *testing.T) {
 		end, err := startUp(exec.Command(binary(t), "up", "--dir", filepath.Join(dir, "fleet"), "--pools", filepath.Join(dir, "pools.json")))
 		t.Cleanup(end)
 		check(t, err)
-		nodeTest(t, node(t, "package.test.js"), "ECHO="+echo.Device, "POOLS="+filepath.Join(dir, "fleet", "device.json"),
+		runTests(t, node(t, "package.test.js"), "ECHO="+echo.Device, "POOLS="+filepath.Join(dir, "fleet", "device.json"),
 			"STATES="+dir, "CODES="+must(filepath.Abs("../internal/phone/call/errors.go")))
 	})
 }
 
 func TestNPMInTabs(t *testing.T) {
 	t.Parallel()
-	nodeTest(t, chromium(t, "browser.test.js"), "DEVICE="+runningCluster(t).Device)
+	runTests(t, chromium(t, "browser.test.js"), "DEVICE="+runningCluster(t).Device)
 }
 
 func TestNPMChatPage(t *testing.T) {
@@ -121,7 +124,7 @@ func TestNPMChatPage(t *testing.T) {
 	t.Cleanup(func() { stop(demo) })
 	for out.Scan() {
 		if strings.Contains(out.Text(), "chromium --") {
-			nodeTest(t, script, "OPEN="+out.Text())
+			runTests(t, script, "OPEN="+out.Text())
 			return
 		}
 	}

@@ -34,7 +34,7 @@ var installWheel = sync.OnceValue(func() error {
 		return err
 	}
 	wheel := must(filepath.Glob(filepath.Join(dist, "*.whl")))[0]
-	return run(work, filepath.Join(venv, "bin", "pip"), "install", "--quiet", wheel, "-r", must(filepath.Abs("python/requirements.txt")))
+	return run(work, filepath.Join(venv, "bin", "pip"), "install", "--quiet", wheel+"[media]", "-r", must(filepath.Abs("python/requirements.txt")))
 })
 
 // python returns a command of the Python that has the wheel. It runs in an empty folder, and finds no Go.

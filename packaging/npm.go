@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -13,7 +14,7 @@ func (r release) writeNPM() error {
 	if err != nil {
 		return err
 	}
-	paths := []string{filepath.Join(r.source, "LICENSE"), filepath.Join(r.source, "clients/npm/package.json")}
+	paths := []string{filepath.Join(r.source, "LICENSE"), filepath.Join(r.source, "package.json")}
 	for _, file := range built {
 		paths = append(paths, filepath.Join(r.bin, file.Name()))
 	}
@@ -26,14 +27,16 @@ func (r release) writeNPM() error {
 		files.add(filepath.Base(path), data, plain)
 	}
 
+	// The checkout's manifest is for an install from git, which builds the files in dist/npm. Here they are at the top.
 	// The values stay as they are written, since the order of the keys in "exports" counts.
 	var manifest map[string]json.RawMessage
-	if err := json.Unmarshal(files["package.json"].data, &manifest); err != nil {
+	if err := json.Unmarshal(bytes.ReplaceAll(files["package.json"].data, []byte("./dist/npm/"), []byte("./")), &manifest); err != nil {
 		return err
 	}
 	version := npmVersion(r.version)
 	manifest["version"] = json.RawMessage(`"` + version + `"`)
-	delete(manifest, "devDependencies")
+	delete(manifest, "files")
+	delete(manifest, "scripts")
 	data, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return err

@@ -24,7 +24,8 @@ export async function play(call) {
   try {
     const client = await clientFor(call);
     const sdk = new OpenAI({ apiKey: "unused", fetch: client.fetch, maxRetries: 0, dangerouslyAllowBrowser: true });
-    const content = call.image ? [{ type: "text", text: call.text }, { type: "image_url", image_url: { url: call.image } }] : call.text;
+    if (call.responses) return { whole: true, text: (await sdk.responses.create({ model: "any", input: [{ role: "user", content: [call.part] }] })).output_text };
+    const content = call.part ? [call.part] : call.image ? [{ type: "text", text: call.text }, { type: "image_url", image_url: { url: call.image } }] : call.text;
     const request = { model: "any", messages: [{ role: "user", content }], stream: call.stream };
     const deadline = new AbortController();
     const { data, request_id } = await sdk.chat.completions.create(request, { headers: chatHeaders(call.chat), signal: deadline.signal }).withResponse();

@@ -8,7 +8,12 @@ import { text } from "node:stream/consumers";
 import { connect } from "node:tls";
 import { chromium } from "playwright-core";
 
-const imports = { openai: "/node_modules/openai/index.mjs", "@larchmere/blindlot": "/node_modules/@larchmere/blindlot/browser.js" };
+const imports = {
+  openai: "/node_modules/openai/index.mjs",
+  "@larchmere/blindlot": "/node_modules/@larchmere/blindlot/browser.js",
+  "@hyzyla/pdfium/browser/base64": "/node_modules/@hyzyla/pdfium/dist/index.esm.base64.js",
+  "libheif-js/": "/node_modules/libheif-js/",
+};
 const emptyPage = `<!doctype html><script type="importmap">${JSON.stringify({ imports })}</script>`;
 
 /** Returns the flags of a browser that trusts the given keys, and can look up no name. */

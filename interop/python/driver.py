@@ -64,7 +64,7 @@ async def ask_async(client, call, request, outcome):
 
 def play(call):
     outcome = {"text": ""}
-    content = call["text"]
+    content = [call["part"]] if call["part"] else call["text"]
     if call["image"]:
         content = [{"type": "text", "text": content}, {"type": "image_url", "image_url": {"url": call["image"]}}]
     request = {
@@ -75,6 +75,9 @@ def play(call):
     }
     try:
         client = open_client(call["config"], call["state"])
+        if call["responses"]:
+            sdk = openai.OpenAI(api_key="unused", http_client=client.http_client(), max_retries=0)
+            return {"whole": True, "text": sdk.responses.create(model="any", input=request["messages"]).output_text}
         args = client, call, request, outcome
         answer = asyncio.run(ask_async(*args)) if sys.argv[1] == "async" else ask(*args)
     except (openai.APIError, blindlot.Error) as e:

@@ -1,3 +1,4 @@
+import { codecs } from "./browser-codecs.js";
 import { Client } from "./client.js";
 import type { Message } from "./peer.js";
 import type { Spawn } from "./session.js";
@@ -18,5 +19,5 @@ const spawn: Spawn = (receive, died) => {
 
 /** Starts the client in a worker. It reaches no server of the fleet until it is asked to. */
 export function connect(options: Options): Promise<Client> {
-  return Client.connect(spawn, options);
+  return Client.connect(spawn, codecs, options);
 }

@@ -1,5 +1,7 @@
+import type { Codecs } from "./decoders.js";
 import { BlindlotError } from "./errors.js";
 import { Exchange } from "./exchange.js";
+import { Converter } from "./media.js";
 import { Session, type Spawn } from "./session.js";
 import type { Details, Options, Status } from "./types.js";
 
@@ -28,17 +30,18 @@ export class Client {
   private constructor(
     private readonly start: () => Session,
     private session: Session,
+    private readonly converter: Converter,
     /** Whether the trust root is that of a fleet where one party holds every key. A release build should check that it is not. */
     readonly development: boolean,
   ) {}
 
   /** @internal */
-  static async connect(spawn: Spawn, { config, state, accountToken }: Options): Promise<Client> {
+  static async connect(spawn: Spawn, codecs: Codecs, { config, state, accountToken }: Options): Promise<Client> {
     if (typeof state !== "string" || state === "") throw new BlindlotError("invalid-config", 'the option "state" must be a string that is not empty');
     const bytes = bytesOf(config);
     const start = () => new Session(spawn, bytes, state, accountToken);
     const session = start();
-    return new Client(start, session, await session.opened);
+    return new Client(start, session, new Converter(codecs), await session.opened);
   }
 
   /**
@@ -49,8 +52,10 @@ export class Client {
     const request = new Request(input instanceof Request ? input : new URL(input, baseURL), init);
     const path = decodeURIComponent(new URL(request.url).pathname);
     const body = new Uint8Array(await request.arrayBuffer());
+    const question = await this.converter.convert({ method: request.method, path, headers: [...request.headers], body });
     request.signal.throwIfAborted();
-    return new Exchange(this.#running(), request, this.#open).respond({ method: request.method, path, headers: [...request.headers], body }, init?.signal);
+    if (question instanceof Response) return question;
+    return new Exchange(this.#running(), request, this.#open).respond(question, init?.signal);
   };
 
   /** Gets ready for a question, so that one in the next 20 seconds takes one round trip. Call it as the user types. It reports nothing. */

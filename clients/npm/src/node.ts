@@ -1,5 +1,6 @@
 import { Worker } from "node:worker_threads";
 import { Client } from "./client.js";
+import { codecs } from "./node-codecs.js";
 import type { Spawn } from "./session.js";
 import type { Options } from "./types.js";
 
@@ -20,5 +21,5 @@ export function connect(options: Options): Promise<Client> {
       terminate: () => void worker.terminate(),
     };
   };
-  return Client.connect(spawn, options);
+  return Client.connect(spawn, codecs, options);
 }

@@ -15,6 +15,7 @@ import anyio.to_thread
 import httptools
 import httpx
 
+from . import _media
 from ._errors import Error
 from ._proxy import Proxy, has_room
 
@@ -187,6 +188,11 @@ class Transport(httpx.BaseTransport):
         self._proxy = proxy
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
+        request.read()
+        if _media.may_hold_media(request):
+            if isinstance(converted := _media.convert(request), httpx.Response):
+                return converted
+            request = converted
         # A request with no body, as for prepare or details, asks no node, and must not wait for those that do.
         for pause in _pauses_until_room(request) if request.read() else ():
             time.sleep(pause)
@@ -203,6 +209,11 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         self._proxy = proxy
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
+        await request.aread()
+        if _media.may_hold_media(request):
+            if isinstance(converted := await anyio.to_thread.run_sync(_media.convert, request), httpx.Response):
+                return converted
+            request = converted
         for pause in _pauses_until_room(request) if await request.aread() else ():
             await anyio.sleep(pause)
         connection = self._proxy.connect_at_once() or await anyio.to_thread.run_sync(self._proxy.connect)
