@@ -82,7 +82,9 @@ private class Tests(val config: ByteArray, val jwt: String, val dir: File, val s
         val screen = Screen()
         client.prepare()
         send(client, "sample", history, "Is \"größe\" 😷 safe?", screen)
-        same(screen.answers, listOf("Echo: ", "Echo: Is ", "Echo: Is \"größe\" ", "Echo: Is \"größe\" 😷 ", "Echo: Is \"größe\" 😷 safe? "))
+        // A node joins the words of one tick, so the screen may skip any step but the last. It shows no other text, and none twice.
+        val steps = listOf("Echo: ", "Echo: Is ", "Echo: Is \"größe\" ", "Echo: Is \"größe\" 😷 ", "Echo: Is \"größe\" 😷 safe? ")
+        same(screen.answers, steps.filter { it in screen.answers || it == steps.last() })
         send(client, "sample", history, "And now?", screen)
         same(history.map { it.text }.drop(2), listOf("And now?", "Echo: And now? "))
         same(screen.advice, null)
