@@ -139,8 +139,11 @@ func (v *vitals) standing() (s standing) {
 // outhears reports whether s hears more gateways than other, or far more platforms. Gateways come first, so that
 // two replicas that each hear one kind do not take turns.
 func (s standing) outhears(other standing) bool {
-	return s.Gateways > other.Gateways || s.Gateways == other.Gateways && s.Platforms > 2*other.Platforms
+	return clearlyMore(s.Gateways, other.Gateways) || s.Gateways >= other.Gateways && s.Platforms > 2*other.Platforms
 }
+
+// clearlyMore compares two counts of gateways. Among hundreds, some few are always late for one replica and not for another.
+func clearlyMore(a, b int) bool { return 20*a > 21*b }
 
 // A streak counts the rounds in a row in which a peer has heard more than the leader.
 type streak struct {
@@ -232,7 +235,7 @@ func (l *leadership) compare(ctx context.Context) {
 		hearsAll := true
 		for _, peer := range l.links {
 			s, err := peer.standing(ctx, !own.Witnessed || misfit != nil)
-			if s.Reporting > l.vitals.standing().Reporting {
+			if clearlyMore(s.Reporting, l.vitals.standing().Reporting) {
 				hearsAll = false
 				l.outheard.Store(true) // at once, since the next peer may be silent
 			}

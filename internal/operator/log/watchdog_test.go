@@ -285,12 +285,13 @@ func TestFiveReplicasBearALossAndAnEmptyDiskTogether(t *testing.T) {
 }
 
 func TestAPeerThatIsOnlyAMomentAheadDoesNotOuthearTheLeader(t *testing.T) {
-	var arriving, missed streak
+	var arriving, missed, nearly streak
 	for round := 1; round <= outheardRounds; round++ {
-		arriving = arriving.next(standing{Gateways: 50*round + 2}, standing{Gateways: 50 * round})
+		arriving = arriving.next(standing{Gateways: 50*round + 20}, standing{Gateways: 50 * round})
 		missed = missed.next(standing{Gateways: 3}, standing{Gateways: 2})
+		nearly = nearly.next(standing{Gateways: 203}, standing{Gateways: 202})
 	}
-	if arriving.rounds != 1 || missed.rounds != outheardRounds {
-		t.Errorf("%d rounds while gateways arrive, and %d while the leader misses one", arriving.rounds, missed.rounds)
+	if arriving.rounds != 1 || missed.rounds != outheardRounds || nearly.rounds != 0 {
+		t.Errorf("%d rounds while gateways arrive, %d while the leader misses one of 3, and %d one of 203", arriving.rounds, missed.rounds, nearly.rounds)
 	}
 }
