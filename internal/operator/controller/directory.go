@@ -33,10 +33,10 @@ func (s scope) keep(places []api.Place, atlas health.Atlas) []api.Place {
 	return slices.DeleteFunc(places, func(p api.Place) bool { return !s.all && atlas.Zones[p.Zone] != s.region })
 }
 
-// A wholeDirectory is the encoded list of a scope's places. All gateways may need it in the same instant.
+// A wholeDirectory is all of a scope's places, encoded as a list and as a Directory. All gateways may need it in the same instant.
 type wholeDirectory struct {
-	version uint64
-	places  json.RawMessage
+	version       uint64
+	places, reply json.RawMessage
 }
 
 // directory gives a gateway only the seats of its own region.
@@ -55,13 +55,13 @@ func (l *leader) directory(r *http.Request, query api.DirectoryQuery) (json.RawM
 		}
 	}
 	whole := w.wholes[s]
-	if whole.places == nil || whole.version != version {
-		whole.version = version
-		whole.places, _ = json.Marshal(s.keep(w.table.Places(), atlas)) // numbers and strings always encode
+	if whole.reply == nil || whole.version != version {
+		places, _ := json.Marshal(s.keep(w.table.Places(), atlas)) // numbers and strings always encode
+		whole = wholeDirectory{version, places, fmt.Appendf(nil, `{"version":%d,"places":%s}`, version, places)}
 		w.wholes[s] = whole
 	}
 	if query.Since == nil {
 		return whole.places, nil
 	}
-	return slices.Concat(fmt.Appendf(nil, `{"version":%d,"places":`, version), whole.places, []byte("}")), nil
+	return whole.reply, nil
 }

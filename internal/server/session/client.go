@@ -14,7 +14,7 @@ import (
 
 // A Client is the caller's end of a session. It is an http.RoundTripper, and is safe for concurrent use.
 type Client struct {
-	wire
+	*wire
 	notices chan []byte
 	done    chan struct{}
 	err     error // why done was closed
@@ -41,7 +41,7 @@ func (c *Client) Notify(notice []byte, patience time.Duration) error {
 	c.patience = patience
 	c.await()
 	c.mu.Unlock()
-	return c.send(frame{kind: frameNotice, payload: notice})
+	return c.send(frame{kind: frameNotice, payload: notice}, nil)
 }
 
 // Ask is Notify for a caller that takes no other notices than the answers to its own. It returns the next,
@@ -92,7 +92,7 @@ func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 		defer c.mu.Unlock()
 		delete(c.calls, call)
 	}()
-	if err := c.send(frame{frameRequest, call, encoded.Bytes()}); err != nil {
+	if err := c.send(frame{frameRequest, call, encoded.Bytes()}, nil); err != nil {
 		return nil, err
 	}
 	select {

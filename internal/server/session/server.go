@@ -7,9 +7,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
+	"fmt"
 	"net/http"
 	"os"
+	"strconv"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/economy"
@@ -44,7 +45,7 @@ type Listener interface {
 
 // A Caller is a server's end of a session.
 type Caller struct {
-	wire
+	*wire
 	server   *Server
 	ctx      context.Context
 	state    tls.ConnectionState
@@ -64,7 +65,7 @@ func (s *Server) Accept(ctx context.Context, conn *tls.Conn) {
 func (c *Caller) TLS() *tls.ConnectionState { return &c.state }
 
 // Notify sends a notice. If that fails, the session ends.
-func (c *Caller) Notify(notice []byte) { _ = c.send(frame{kind: frameNotice, payload: notice}) }
+func (c *Caller) Notify(notice []byte) { _ = c.send(frame{kind: frameNotice, payload: notice}, nil) }
 
 // serve takes the messages that crypto/tls has read already, and leaves the next to a new goroutine. That waits
 // on the smallest stack, where this one would keep four times as much, all of which each collection of garbage scans.
@@ -137,14 +138,11 @@ func (c *Caller) answer(f frame) {
 		reply = &recorder{header: http.Header{}}
 		respond.Problem(reply, problem.New(problem.TooLarge, "the response does not fit in a session's message"))
 	}
-	response := http.Response{
-		StatusCode: cmp.Or(reply.status, http.StatusOK), ProtoMajor: 1, ProtoMinor: 1, Request: request,
-		Header: reply.header, ContentLength: int64(reply.body.Len()), Body: io.NopCloser(&reply.body),
-	}
-	var encoded bytes.Buffer
-	encoded.Grow(reply.body.Len() + 256)
-	_ = response.Write(&encoded)                              // both ends of the copy are in memory
-	_ = c.send(frame{frameResponse, f.call, encoded.Bytes()}) // Serve finds out
+	head := bytes.NewBuffer(fmt.Appendf(make([]byte, 0, 256), "HTTP/1.1 %d \r\n", cmp.Or(reply.status, http.StatusOK)))
+	reply.header.Set("Content-Length", strconv.Itoa(reply.body.Len()))
+	_ = reply.header.Write(head) // it is in memory
+	head.WriteString("\r\n")
+	_ = c.send(frame{frameResponse, f.call, head.Bytes()}, reply.body.Bytes()) // the session ends if that fails
 }
 
 // newReader has a small buffer, since the message is in memory already.

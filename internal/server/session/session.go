@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 
 	"larchmere.example/blindlot/internal/server/link/sock"
 )
@@ -42,10 +43,11 @@ type frame struct {
 	payload []byte
 }
 
-func (f frame) encode() []byte {
-	data := append(make([]byte, 0, headerSize+len(f.payload)), f.kind)
+// encode returns the frame, or its start if the payload goes on for more bytes. It leaves room for a short rest.
+func (f frame) encode(more int) []byte {
+	data := append(make([]byte, 0, headerSize+len(f.payload)+min(more, shortRest)), f.kind)
 	data = binary.BigEndian.AppendUint32(data, f.call)
-	data = binary.BigEndian.AppendUint32(data, uint32(len(f.payload)))
+	data = binary.BigEndian.AppendUint32(data, uint32(len(f.payload)+more))
 	return append(data, f.payload...)
 }
 
@@ -77,24 +79,36 @@ func readRest(r io.Reader, kind byte) (frame, error) {
 	return f, err
 }
 
-// A wire is the sending side of either end. It is safe for concurrent use, since crypto/tls keeps each write whole.
-type wire struct{ conn *tls.Conn }
-
-// newWire takes a connection from package sock.
-func newWire(conn *tls.Conn) wire {
-	sock.Under(conn).Detach(func() {})
-	return wire{conn}
+// A wire is the sending side of either end. It is safe for concurrent use.
+type wire struct {
+	conn    *tls.Conn
+	writing sync.Mutex
 }
 
-// send ends the session if it fails.
-func (w wire) send(f frame) (err error) {
+// shortRest is the most that is copied to save a write.
+const shortRest = 4 << 10
+
+// newWire takes a connection from package sock.
+func newWire(conn *tls.Conn) *wire {
+	sock.Under(conn).Detach(func() {})
+	return &wire{conn: conn}
+}
+
+// send sends f, with rest added to its payload. It ends the session if it fails.
+func (w *wire) send(f frame, rest []byte) (err error) {
+	w.writing.Lock()
+	defer w.writing.Unlock()
 	switch {
-	case len(f.payload) > MaxMessage:
+	case len(f.payload)+len(rest) > MaxMessage:
 		err = errTooLarge
 	case sock.Under(w.conn).Backlog() > MaxMessage:
 		err = errUnread
+	case len(rest) <= shortRest:
+		_, err = w.conn.Write(append(f.encode(len(rest)), rest...))
 	default:
-		_, err = w.conn.Write(f.encode())
+		if _, err = w.conn.Write(f.encode(len(rest))); err == nil {
+			_, err = w.conn.Write(rest)
+		}
 	}
 	if err != nil {
 		w.abort()
@@ -102,7 +116,7 @@ func (w wire) send(f frame) (err error) {
 	return err
 }
 
-func (w wire) abort() { sock.Under(w.conn).Abort() }
+func (w *wire) abort() { sock.Under(w.conn).Abort() }
 
 // Carries reports whether a request came over a session, where its response must fit in MaxMessage.
 func Carries(r *http.Request) bool { return r.TLS != nil && r.TLS.NegotiatedProtocol == Protocol }
