@@ -4,13 +4,15 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/sleep"
@@ -18,11 +20,11 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/gateway"
-	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/tiles"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
@@ -82,8 +84,8 @@ func TestHeldFleet(t *testing.T) {
 	write("least", least, " of ", f.seats)
 }
 
-// TestSimulatedGateways has gateways that reach every seat report, fetch the directory and follow the log, each with the
-// real clients and a certificate of its own. Four times a second it prints how many reports they have made and how many
+// TestSimulatedGateways has gateways that reach every seat report and fetch the directory, each with the real
+// client and a certificate of its own, and follow the log. Four times a second it prints how many reports they have made and how many
 // have failed, and how many places and doubts they have been given.
 func TestSimulatedGateways(t *testing.T) {
 	if *simulatedGateways == 0 {
@@ -91,19 +93,19 @@ func TestSimulatedGateways(t *testing.T) {
 	}
 	var cfg gateway.Config
 	ok(t, config.Load(provision.Folder(os.Getenv("SIMULATE_IN")).Config("gateway-1"), &cfg))
-	issue, all, dir := simulatedIdentities(t, cfg.TLS), manifest.FirstSeats(realSeats+*simulated), t.TempDir()
+	issue, all := simulatedIdentities(t, cfg.TLS), manifest.FirstSeats(realSeats+*simulated)
 	ctx, cancel := context.WithTimeout(t.Context(), longestHold)
 	defer cancel()
 	var reports, failed, places, doubted atomic.Int64
 	for g := range *simulatedGateways {
-		name := fmt.Sprint("simulated-", g)
-		id, env := issue(mtls.Holder{Peer: mtls.Peer{Role: mtls.Gateway, Name: name}}), serve.NewEnv(name)
-		env.Log = slog.New(slog.DiscardHandler)
-		control, log := api.NewGatewayClient(cfg.Mirror.Logs, id), must(mirror.New(cfg.Mirror, id, config.Path(filepath.Join(dir, name)), env))
+		id := issue(mtls.Holder{Peer: mtls.Peer{Role: mtls.Gateway, Name: fmt.Sprint("simulated-", g)}})
+		control, client, held := api.NewGatewayClient(cfg.Mirror.Logs, id), id.HTTPClient(mtls.Log), new(atomic.Uint64)
 		control.Zone = topology.ZoneName(1 + g%3)
 		go func() {
 			_ = sleep.For(ctx, rand.N(5*time.Second))
-			go log.Run(ctx)
+			for _, replica := range cfg.Mirror.Logs {
+				go followUnchecked(ctx, tiles.Client{HTTP: client, Prefix: replica.URL("/log/")}, held)
+			}
 			go func() {
 				for sleep.For(ctx, 100*time.Millisecond) == nil { // as often as a real one ever does
 					moved, _ := control.DirectoryChanges(ctx)
@@ -121,5 +123,22 @@ func TestSimulatedGateways(t *testing.T) {
 	}
 	for sleep.For(ctx, 250*time.Millisecond) == nil {
 		fmt.Println(reports.Load(), failed.Load(), places.Load(), doubted.Load())
+	}
+}
+
+// followUnchecked asks a replica for what a mirror would. It verifies nothing, since hundreds of real mirrors would need many cores in a rollout.
+func followUnchecked(ctx context.Context, replica tiles.Client, held *atomic.Uint64) {
+	for etag := ""; ctx.Err() == nil; {
+		header, note, err := replica.Get(ctx, "checkpoint?wait="+url.QueryEscape(etag), checkpoint.MaxNoteSize)
+		if err != nil {
+			_ = sleep.For(ctx, 100*time.Millisecond)
+			continue
+		}
+		etag = header.Get("ETag")
+		if size := must(checkpoint.ParseNote(note)).Size; size > held.Load() {
+			replica.Get(ctx, tiles.Path(tlog.Tile{H: 8, N: int64(size-1) / tiles.Width, W: int(size-1)%tiles.Width + 1}), tiles.MaxBundleSize)
+			replica.Get(ctx, fmt.Sprint("entry/", size-1), manifest.MaxEntrySize)
+			held.Store(size)
+		}
 	}
 }

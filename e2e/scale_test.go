@@ -82,6 +82,7 @@ func (f largeFleet) startPlatforms() (children []*child) {
 	for first := realSeats; first < f.seats; first += perProcess {
 		cmd := exec.Command(os.Args[0], "-test.run=^TestSimulatedPlatforms$", "-test.timeout=1h", fmt.Sprint("-cached=", *cached))
 		cmd.Env = append(os.Environ(), "BLINDLOT_BIN="+bin, "SIMULATE_IN="+f.dir, fmt.Sprint("SIMULATE_SEATS=", first, " ", min(perProcess, f.seats-first)), "TMPDIR="+f.t.TempDir())
+		cmd.Env = append(cmd.Env, "GOGC=800") // Each collection makes many of its platforms late together.
 		children = append(children, spawn(f.t, cmd, f.Path("logs", fmt.Sprint("simulated-", first, ".log"))))
 	}
 	return children

@@ -125,6 +125,7 @@ def time_successor(since):
                 return
 
 
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the fleet is stopped
 held = start_test("TestHeldFleet", "test.log", "-hold", str(out), "-cached")
 replicas = []
 try:
