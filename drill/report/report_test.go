@@ -133,6 +133,9 @@ func TestMetrics(t *testing.T) {
 		"two are not":                 {"", `"error_share", "max": 0.001`, all(quick, questions(2, failed)), 2.0 / 992, false},
 		"attempts":                    {"", `"attempts_per_question", "max": 1.25`, all(quick, questions(990, Q{Attempts: make([]record.Attempt, 2)})), 1.5, false},
 		"goodput":                     {"", `"goodput_over_capacity", "min": 0.8`, all(quick, questions(500, failed)), 990.0 / 12 / planWith(t, "", "").Capacity(), false},
+		"errors can be left out":      {"", `"added_first_p99_ms", "max": 2, "only": {"answered": true}`, all(quick, questions(500, failed)), 1, true},
+		"goodput beside the most that was answered": {"", `"goodput_over_capacity", "min": 0.8, "baseline_s": [2, 4]`,
+			all(questions(100, Q{End: 2 * sec}), questions(200, Q{End: 9 * sec}), questions(500, Q{End: 9 * sec, Result: record.Failed})), 300.0 / 12 / 50, false},
 		"a slot is freed": {"", `"slot_release_p99_s", "max": 3`, all(quick, []record.Record{
 			&Q{ID: 1, Habit: workload.VanishesReading, Result: record.Vanished, End: sec},
 			&record.Opened{Question: 1, Service: time.Minute}, &record.Released{Question: 1, At: 3 * sec}}), 2, true},

@@ -95,6 +95,9 @@ func (s *Summary) slice(plan *workload.Plan, row workload.Row, window workload.W
 		out.Value = ratio(c.Hits, c.N)
 	case workload.GoodputOverCapacity:
 		out.Value = ratio(c.Hits, float64(min(window[1], plan.DurationS)-window[0])*plan.Capacity())
+		if row.BaselineS.Length() > 0 {
+			out.Value = s.answerRate(window) / s.bestAnswerRate(row.BaselineS)
+		}
 	case workload.SealsToRevoked:
 		out.Value = Value(c.Hits)
 	case workload.MemoryRatio:
@@ -124,6 +127,28 @@ func (s *Summary) slice(plan *workload.Plan, row workload.Row, window workload.W
 		out.Slowest = c.Slowest
 	}
 	return out
+}
+
+// answerRate is how many answers ended in each second of a window.
+func (s *Summary) answerRate(window workload.Window) Value {
+	var ended, seconds int64
+	for i, sec := range s.Seconds {
+		if t := workload.Seconds(i); window[0] <= t && t < window[1] {
+			ended, seconds = ended+sec.Ended, seconds+1
+		}
+	}
+	return ratio(ended, seconds)
+}
+
+// bestAnswerRate is the greatest answerRate of any ten seconds in a window.
+func (s *Summary) bestAnswerRate(window workload.Window) (best Value) {
+	length := min(window.Length(), 10)
+	for from := window[0]; from+length <= window[1]; from++ {
+		if rate := s.answerRate(workload.Window{from, from + length}); rate > best {
+			best = rate
+		}
+	}
+	return best
 }
 
 // spentTokenBytes is the most that the three replicas together may keep in memory for a spent token.

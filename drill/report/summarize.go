@@ -186,6 +186,7 @@ func (z *summarizer) cell(row int, at time.Duration) *cell {
 func (z *summarizer) eachCell(q *record.Question, do func(workload.Row, *cell)) {
 	traits := workload.Traits{
 		State: q.State, Kind: z.plan.Kinds[q.Kind].Name, Link: z.plan.Clients.Links[q.Link].Name, Targeted: q.Targeted, Turn: q.Turn,
+		Answered: q.Result == record.Answered,
 	}
 	for i, row := range z.plan.Pass {
 		if c := z.cell(i, q.At); c != nil && row.Only.Matches(traits) {
@@ -201,6 +202,9 @@ func (z *summarizer) question(q *record.Question) {
 	}
 	if q.Purpose == record.Ordinary && q.Result == record.Answered && z.sampled.Contains(q.End) {
 		z.Counts[completed]++
+	}
+	if q.Purpose == record.Ordinary && q.Result == record.Answered && z.scored.Contains(q.End) {
+		z.Seconds[int(q.End/time.Second)].Ended++
 	}
 	if !z.scored.Contains(q.At) {
 		return

@@ -116,6 +116,7 @@ func (c *controls) merge(o *controls) {
 
 type second struct {
 	Asked, Failed, Retried int64
+	Ended                  int64 // answers, whenever they were asked for
 	Waits, Chunks          sketch
 }
 
@@ -170,6 +171,7 @@ func (s *Summary) Merge(o *Summary) error {
 	for i, theirs := range o.Seconds {
 		ours := &s.Seconds[i]
 		ours.Asked, ours.Failed, ours.Retried = ours.Asked+theirs.Asked, ours.Failed+theirs.Failed, ours.Retried+theirs.Retried
+		ours.Ended += theirs.Ended
 		(*counts[int])(&ours.Waits).merge(theirs.Waits)
 		(*counts[int])(&ours.Chunks).merge(theirs.Chunks)
 	}

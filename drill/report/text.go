@@ -35,9 +35,9 @@ func (r *Report) Text() string {
 	}
 	if len(r.Hosts) > 0 {
 		const shown = 8
-		fmt.Fprint(w, "\nhost, most stolen first\tbusy, %\tstolen, %\tpackets/s\n")
+		fmt.Fprint(w, "\nhost, most stolen first\tbusy, %\twaiting for a core, %\tstolen, %\tpackets/s\n")
 		for _, h := range r.Hosts[:min(len(r.Hosts), shown)] {
-			fmt.Fprintf(w, "%s\t%v\t%v\t%v\n", h.Name, h.BusyPercent, h.StolenPercent, h.PacketsPerS)
+			fmt.Fprintf(w, "%s\t%v\t%v\t%v\t%v\n", h.Name, h.BusyPercent, h.QueuedPercent, h.StolenPercent, h.PacketsPerS)
 		}
 	}
 	fmt.Fprintln(w)
@@ -158,6 +158,9 @@ func (r Row) Scope() string {
 		parts[0] += fmt.Sprintf(" by %v", r.EachS)
 	}
 	parts = append(parts, r.Only.State, strings.Join(r.Only.Kinds, "+"), r.Only.Link)
+	if r.Only.Answered {
+		parts = append(parts, "answered")
+	}
 	if r.Only.Turn != "" {
 		parts = append(parts, r.Only.Turn+" turns")
 	}

@@ -45,7 +45,7 @@ var rowFields = map[Metric]string{
 	InterruptedShare:       boundFields,
 	AttemptsPerQuestion:    boundFields,
 	RefusalP99:             boundFields,
-	GoodputOverCapacity:    boundFields,
+	GoodputOverCapacity:    boundFields + " baseline_s?",
 	SlotReleaseP99:         boundFields,
 	MemoryRatio:            boundFields + " baseline_s",
 	RefetchP99:             boundFields,
@@ -79,6 +79,8 @@ type Filter struct {
 	Link     string   `json:"link,omitempty"`
 	Targeted *bool    `json:"targeted,omitempty"`
 	Turn     string   `json:"turn,omitempty"` // "first" or "later"
+	// Answered leaves out the questions that failed.
+	Answered bool `json:"answered,omitempty"`
 }
 
 // Traits are what a Filter selects a question by.
@@ -87,6 +89,7 @@ type Traits struct {
 	Kind, Link string
 	Targeted   bool
 	Turn       int
+	Answered   bool
 }
 
 // Matches reports whether f selects a question with these traits.
@@ -95,6 +98,7 @@ func (f Filter) Matches(t Traits) bool {
 		(len(f.Kinds) == 0 || slices.Contains(f.Kinds, t.Kind)) &&
 		(f.Link == "" || f.Link == t.Link) &&
 		(f.Targeted == nil || *f.Targeted == t.Targeted) &&
+		(!f.Answered || t.Answered) &&
 		(f.Turn == "" || (f.Turn == "later") == (t.Turn > 0))
 }
 
@@ -143,7 +147,7 @@ func (r Row) validate(w *Workload) error {
 	} else {
 		c.that(r.Max != nil || r.Min != nil, "max or min is needed")
 	}
-	c.that(r.Metric != MemoryRatio || r.BaselineS.Length() > 0, "baseline_s must run forwards")
+	c.that(r.Metric != MemoryRatio && r.BaselineS == Window{} || r.BaselineS.Length() > 0, "baseline_s must run forwards")
 	c.that(slices.Contains([]string{"", "warm", "cold"}, r.Only.State), `only.state must be "warm" or "cold"`)
 	c.that(slices.Contains([]string{"", "first", "later"}, r.Only.Turn), `only.turn must be "first" or "later"`)
 	for _, kind := range r.Only.Kinds {
