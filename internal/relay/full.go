@@ -26,3 +26,17 @@ func (r *relay) short() bool {
 	_, short := r.gateways.Load().fullness()
 	return short
 }
+
+// load returns the least load among the gateways that stand best. Requests spill from the others to that one.
+func (gs *gateways) load() (least float64) {
+	best := unusable
+	for _, g := range gs.all {
+		l := g.lanes[1].Load()
+		if standing := g.standing(l); standing > unusable && standing >= best {
+			if load := hop.Load(l.load.Load()).Value(); standing > best || load < least {
+				best, least = standing, load
+			}
+		}
+	}
+	return least
+}

@@ -62,6 +62,7 @@ type lane struct {
 	fitness  atomic.Uint32 // a hop.Fitness
 	fullness atomic.Uint32 // a hop.Fullness
 	reach    atomic.Uint32 // a hop.Reach
+	load     atomic.Uint32 // a hop.Load
 	watched  atomic.Bool   // for a cut-off zone
 }
 
@@ -139,6 +140,9 @@ func (gs *gateways) run(ctx context.Context, g *gateway, index int, id *mtls.Ide
 			}
 			if len(p) > 1 {
 				l.fullness.Store(uint32(p[1]))
+			}
+			if len(p) > 3 {
+				l.load.Store(uint32(p[3]))
 			}
 		},
 	})

@@ -23,7 +23,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larchmere.example/blindlot/internal/base/config"
-	"larchmere.example/blindlot/internal/base/periodic"
 	"larchmere.example/blindlot/internal/operator/backend"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	keyring "larchmere.example/blindlot/internal/operator/keys"
@@ -62,6 +61,7 @@ type gateway struct {
 	relays link.Group
 
 	draining atomic.Bool
+	load     atomic.Uint32 // a hop.Load
 }
 
 // Run serves until ctx ends, and then finishes the open requests.
@@ -97,7 +97,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	g.seats.region.home, g.seats.troubled = spender.Home(), spender.Stalled
 	g.relays.State = func() []byte {
 		reach := g.reach()
-		return []byte{byte(g.fitness(reach)), byte(g.seats.pools.least.Load()), byte(reach)}
+		return []byte{byte(g.fitness(reach)), byte(g.seats.pools.least.Load()), byte(reach), byte(g.load.Load())}
 	}
 	env.Needs("nodes", g.seats.inReach)
 	env.Ready("gateway", g.health)
@@ -116,6 +116,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	group.Go(func() error { return log.Run(background) })
 	group.Go(func() error { held.ring.Run(background); return nil })
 	group.Go(func() error { g.run(background); return nil })
+	group.Go(func() error { return admit.Watch(background, g.announce) })
 	group.Go(func() error { g.seats.evenDistances(background); return nil })
 	addresses := newDirectory(cfg.DataDir, control, env.Log)
 	addresses.peers = &peerDirectories{client: id.HTTPClient(mtls.Gateway), list: held.ring.Peers}
@@ -142,7 +143,6 @@ func (g *gateway) serve(ctx context.Context, addr string, id *mtls.Identity, h h
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	defer unlink()
 	defer g.relays.Close()
-	go g.announce(linked)
 	watcher := link.Watch(linked, relayPatience)
 	defer context.AfterFunc(ctx, func() { g.draining.Store(true) })()
 	err := serve.Links(ctx, addr, id.ServerConfig(), h, func(c *tls.Conn) {
@@ -162,22 +162,15 @@ var relayPatience = link.Patience{
 	Suspect: 2 * time.Second, Abandon: 2 * time.Second, Dead: 2 * time.Second,
 }
 
-const (
-	fitnessPoll = admit.Tick
-	// behindAfter is the time out of touch with the log that makes a gateway hop.Behind.
-	behindAfter = 3 * time.Second
-)
+// behindAfter is the time out of touch with the log that makes a gateway hop.Behind.
+const behindAfter = 3 * time.Second
 
-// announce tells the relays of each change in fitness.
-func (g *gateway) announce(ctx context.Context) {
-	ticker := periodic.NewTicker(ctx, fitnessPoll)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		g.seats.judgePools(g.ledger.Full())
-		g.relays.SampleBacklog()
-		g.relays.Announce()
-		<-ticker.C
-	}
+// announce ends a tick, and tells the relays of any change in the gateway's state.
+func (g *gateway) announce(r admit.Reading) {
+	g.load.Store(uint32(hop.LoadOf(r.Load())))
+	g.seats.judgePools(g.ledger.Full())
+	g.relays.SampleBacklog()
+	g.relays.Announce()
 }
 
 func (g *gateway) reach() hop.Reach {

@@ -52,7 +52,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		paid, ok := l.gate.Connection(func() time.Duration { return waited(fd) }, func() (netip.Addr, bool) { return begun(fd) })
+		paid, ok := l.gate.Connection(func() time.Duration { return waited(fd) }, func() (netip.Addr, refusal.Priority) { return peekHello(fd) })
 		if ok {
 			return admitted{socket{os.NewFile(fd, "tcp"), peerOf(fd)}, paid}, nil
 		}
@@ -75,14 +75,14 @@ func waited(fd uintptr) time.Duration {
 // begunName is refusal.BegunProtocol as a TLS hello lists it. No hello is parsed, since anybody may state any priority.
 var begunName = []byte(string(rune(len(refusal.BegunProtocol))) + refusal.BegunProtocol)
 
-// begun reports whether a new connection's hello states that its work has begun, and if so its source. The hello stays unread.
-func begun(fd uintptr) (source netip.Addr, stated bool) {
+// peekHello returns a new connection's source, and the priority that its hello states. The hello stays unread.
+func peekHello(fd uintptr) (source netip.Addr, p refusal.Priority) {
 	var hello [1 << 10]byte
 	n, _, err := unix.Recvfrom(int(fd), hello[:], unix.MSG_PEEK)
-	if err != nil || !bytes.Contains(hello[:n], begunName) {
-		return source, false
+	if err == nil && bytes.Contains(hello[:n], begunName) {
+		p = refusal.Begun
 	}
-	return sourceOf(socket{peer: peerOf(fd)}.RemoteAddr().String()), true
+	return sourceOf(socket{peer: peerOf(fd)}.RemoteAddr().String()), p
 }
 
 // peerOf returns a connection's remote address, or nil if it has been reset.

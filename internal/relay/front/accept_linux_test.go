@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A timingGate admits every connection, and notes how long it waited.
@@ -15,7 +16,7 @@ type timingGate struct {
 	waited time.Duration
 }
 
-func (g *timingGate) Connection(waited func() time.Duration, _ func() (netip.Addr, bool)) (paid, ok bool) {
+func (g *timingGate) Connection(waited func() time.Duration, _ func() (netip.Addr, refusal.Priority)) (paid, ok bool) {
 	g.waited = waited()
 	return false, true
 }

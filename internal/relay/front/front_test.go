@@ -67,7 +67,7 @@ type openGate struct{}
 func (openGate) Handshake(netip.Addr, refusal.Priority, time.Duration) (paid bool, wait int, ok bool) {
 	return false, 0, true
 }
-func (openGate) Connection(func() time.Duration, func() (netip.Addr, bool)) (paid, ok bool) {
+func (openGate) Connection(func() time.Duration, func() (netip.Addr, refusal.Priority)) (paid, ok bool) {
 	return false, true
 }
 func (openGate) Admit(netip.Addr, refusal.Priority, bool) (wait int, ok bool) { return 0, true }

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/base/machine"
 	"larchmere.example/blindlot/internal/relay/quic"
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // An admitted is a connection that the gate has let in.
@@ -49,7 +50,8 @@ func (l plainListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		// Only Linux's listener knows how long a connection has waited, and what its hello states.
-		if paid, ok := l.gate.Connection(func() time.Duration { return 0 }, nil); ok {
+		hello := func() (netip.Addr, refusal.Priority) { return sourceOf(socket.RemoteAddr().String()), refusal.Unstated }
+		if paid, ok := l.gate.Connection(func() time.Duration { return 0 }, hello); ok {
 			return admitted{socket.(sock.Socket), paid}, nil
 		}
 		_ = socket.Close() // its hello is unread, so the phone gets a reset

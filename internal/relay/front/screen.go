@@ -38,6 +38,8 @@ var errUnguarded = problem.New(problem.Malformed, "a request to %s needs a %s fi
 type phone struct {
 	// paid says that the connection was admitted in place of its first piece of new work.
 	paid atomic.Bool
+	// prepared says that a spare call was admitted on it, which stands for the question that it prepares.
+	prepared atomic.Bool
 	// viewed says that it has just had a view. A request for the proof and the bundle is then part of the same work.
 	viewed atomic.Bool
 	// priority is that of its QUIC hello.
@@ -46,18 +48,27 @@ type phone struct {
 	source netip.Addr
 }
 
-// priorityOf returns the priority of a request for a view. A pushed view has its hello's.
+// priorityOf returns the priority that a request states. A pushed view has its hello's.
 func (p *phone) priorityOf(req *http.Request) refusal.Priority {
 	if req == pushed {
 		return p.priority
 	}
 	value := req.Header.Get(refusal.PriorityField)
-	for priority := range refusal.Begun + 1 {
+	for priority := range refusal.Early + 1 {
 		if priority.String() == value {
 			return priority
 		}
 	}
 	return refusal.Unstated
+}
+
+// pass has a Gate judge the first contact of a call, unless the connection has paid for it.
+func (p *phone) pass(judge func(netip.Addr, refusal.Priority, bool) (int, bool), priority refusal.Priority) (wait int, ok bool) {
+	spare := priority == refusal.Spare
+	if wait, ok = judge(p.source, priority, p.paid.Swap(false) || !spare && p.prepared.Swap(false)); ok && spare {
+		p.prepared.Store(true)
+	}
+	return wait, ok
 }
 
 // A verdict says what to do with a request.
@@ -100,7 +111,7 @@ func (s *Server) admit(req *http.Request, from *phone) verdict {
 		if priority == refusal.Unstated && req != pushed {
 			admit = s.Gate.Read // Monitors and tools state none, and need the view most when the nodes are down.
 		}
-		if wait, ok := admit(from.source, priority, from.paid.Swap(false)); !ok {
+		if wait, ok := from.pass(admit, priority); !ok {
 			return turnAway(wait)
 		}
 		from.viewed.Store(true)
@@ -138,6 +149,11 @@ func (s *Server) admitEncapsulated(req *http.Request, from *phone) verdict {
 	field, guarded := req.Header.Get(joint.Field), req.URL.Path == joint.GuardedPath
 	viewed := from.viewed.Swap(false)
 	if field == "" && !guarded {
+		if from.priorityOf(req) == refusal.Early {
+			if wait, ok := from.pass(s.Gate.Read, refusal.Early); !ok {
+				return turnAway(wait)
+			}
+		}
 		return s.step(from, verdict{mode: mode})
 	}
 	ask, err := joint.ParseAsk(field)
@@ -148,7 +164,7 @@ func (s *Server) admitEncapsulated(req *http.Request, from *phone) verdict {
 		return refuse(errUnguarded)
 	}
 	if !viewed {
-		if wait, ok := s.Gate.Admit(from.source, from.priorityOf(req), from.paid.Swap(false)); !ok {
+		if wait, ok := from.pass(s.Gate.Admit, from.priorityOf(req)); !ok {
 			return turnAway(wait)
 		}
 	}

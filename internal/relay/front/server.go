@@ -64,7 +64,7 @@ type Server struct {
 // A Gate decides what the relay takes on. See package admit.
 type Gate interface {
 	Handshake(source netip.Addr, p refusal.Priority, waited time.Duration) (paid bool, wait int, ok bool)
-	Connection(waited func() time.Duration, begun func() (source netip.Addr, stated bool)) (paid, ok bool)
+	Connection(waited func() time.Duration, hello func() (netip.Addr, refusal.Priority)) (paid, ok bool)
 	Admit(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool)
 	Read(source netip.Addr, p refusal.Priority, paid bool) (wait int, ok bool)
 	Step(source netip.Addr) (wait int, ok bool)

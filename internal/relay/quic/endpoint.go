@@ -3,7 +3,6 @@ package quic
 import (
 	"slices"
 	"sync"
-	"time"
 )
 
 // An Endpoint is the connections of one socket: all of a server's, or a client's only one.
@@ -11,7 +10,6 @@ type Endpoint struct {
 	config    Config
 	sender    Sender
 	now       Time
-	backlog   time.Duration
 	timers    timerHeap
 	dirty     []*Conn // to be flushed
 	postponed []*Conn // to be flushed after Resume, oldest first
@@ -46,10 +44,6 @@ func newEndpoint(now Time, config Config, sender Sender) *Endpoint {
 
 // Advance sets the time for the calls that follow.
 func (e *Endpoint) Advance(now Time) { e.now = max(e.now, now) }
-
-// SetBacklog says how long the owner is keeping datagrams that are not a handshake's from Receive, or 0 if it keeps none.
-// The endpoint sends no probe for a packet whose acknowledgement may be among them.
-func (e *Endpoint) SetBacklog(wait time.Duration) { e.backlog = wait }
 
 // Now returns the time of the last Advance.
 func (e *Endpoint) Now() Time { return e.now }

@@ -163,7 +163,7 @@ func (c *Conn) recoveryDeadline(l level) Time {
 	case l == appLevel && c.backoff == 0:
 		// Later packets do not put off the first probe for an earlier one, unless acknowledgements are still coming.
 		timeout := c.probeTimeout()
-		return c.pastBacklog(min(s.lastSent.Add(timeout), max(s.flight[0].at.Add(timeout), c.heard.Add(c.peerAckDelay)), c.hurriedDeadline()))
+		return min(s.lastSent.Add(timeout), max(s.flight[0].at.Add(timeout), c.heard.Add(c.peerAckDelay)), c.hurriedDeadline())
 	case l == appLevel:
 		return s.lastSent.Add(c.probeTimeout() << c.backoff)
 	case flying && c.opening.missed && c.backoff == 0:
@@ -178,15 +178,6 @@ func (c *Conn) recoveryDeadline(l level) Time {
 	default:
 		return Never
 	}
-}
-
-// pastBacklog puts off a first probe until the oldest packet's acknowledgement can have come through the owner's backlog.
-// The round trip of a new connection does not include that wait, and needless probes would add to it.
-func (c *Conn) pastBacklog(probe Time) Time {
-	if c.e.backlog == 0 {
-		return probe
-	}
-	return max(probe, c.app.flight[0].at.Add(c.rtt.least+c.peerAckDelay+c.e.backlog))
 }
 
 // A hurriedPacket is the latest that the peer must acknowledge at once. Its number is 0 if there has been none.

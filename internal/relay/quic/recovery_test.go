@@ -45,34 +45,6 @@ func TestAnyOneLostDatagramOfAServersCostsUnder100Milliseconds(t *testing.T) {
 	}
 }
 
-func TestAServerWithABacklogProbesOnlyForWhatIsLost(t *testing.T) {
-	const backlog = 200 * ms
-	s := newSim(t, nil)
-	var reply *tap
-	s.serve = func(stream *tap) { reply = stream }
-	client, _ := s.connect()
-	answer := client.ask(nil)
-	s.run(5 * trip)
-	s.server.SetBacklog(backlog)
-	s.fate = func(d *flying) []time.Duration {
-		if d.from == serverAddr {
-			return perfect(d)
-		}
-		return []time.Duration{oneWay + backlog}
-	}
-	probes := s.server.Stats().Probes
-	reply.Write([]byte("a"))
-	if s.run(time.Second); s.server.Stats().Probes != probes {
-		t.Error("it probed for an acknowledgement that was in its backlog")
-	}
-
-	s.lose(0)
-	reply.Write([]byte("b"))
-	if took := s.await("the lost byte", func() bool { return len(answer.got) == 2 }); took > 2*backlog {
-		t.Errorf("a loss cost %v", took)
-	}
-}
-
 func TestALongEarlyAnswerLeavesEnoughToRepeatTheHandshake(t *testing.T) {
 	s := newSim(t, nil)
 	s.connect()

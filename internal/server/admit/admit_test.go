@@ -10,26 +10,64 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
-// A rig is a Gate whose ticks and delays the test gives.
+// A rig is a relay's Gate, whose ticks and measures the test gives.
 type rig struct {
 	*Gate
-	further time.Duration
+	further, lag time.Duration
+	gateways     float64
 }
 
 func newRig() *rig {
 	r := new(rig)
 	r.Gate = New(serve.NewEnv("test"), func() time.Duration { return r.further })
+	r.Path = func() (time.Duration, float64) { return r.lag, r.gateways }
 	r.shares.hash = func(source netip.Addr) uint64 { return uint64(crc32.ChecksumIEEE(source.AsSlice())) } // the same in every run
 	return r
 }
 
-func (r *rig) run(ticks int, own, further time.Duration) {
+// simulate gives test a rig on a simulated clock.
+func simulate(t *testing.T, test func(*testing.T, *rig)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newRig()) })
+}
+
+// run steps the ticks of some time, in which nothing is asked.
+func (r *rig) run(length, turn, further time.Duration) {
 	r.further = further
-	for range ticks {
-		r.step(own)
+	for range length / Tick {
+		r.step(Reading{Turn: turn})
+	}
+}
+
+// verdicts are what became of some questions, with the longest wait that any was told.
+type verdicts struct{ admitted, noHandshake, wait int }
+
+// ask plays one tick, in which questions come on new QUIC connections to loops with the given lag.
+func (r *rig) ask(questions int, p refusal.Priority, lag time.Duration) (v verdicts) {
+	for range questions {
+		time.Sleep(Tick / time.Duration(questions))
+		paid, wait, ok := r.Handshake(carrier, p, lag)
+		if !ok {
+			v.noHandshake++
+		} else if wait, ok = r.Admit(carrier, p, paid); ok {
+			v.admitted, wait = v.admitted+1, 0
+		}
+		v.wait = max(v.wait, wait)
+	}
+	r.lag = lag
+	r.step(Reading{})
+	return v
+}
+
+const floodLag = 200 * time.Millisecond
+
+// flood has new questions swamp the relay until its book has closed.
+func (r *rig) flood() {
+	for range 2 * longestBurst / Tick {
+		r.ask(200, refusal.New, floodLag)
 	}
 }
 
@@ -51,173 +89,138 @@ func (r *rig) crowd(t *testing.T) (refused int) {
 	return refused
 }
 
-func TestAGateRefusesRequestsWhileAQueueStands(t *testing.T) {
-	r := newRig()
-	r.run(standing, 0, time.Second)
-	if refused := r.crowd(t); refused == 0 || refused == 200 {
-		t.Errorf("with a queue, %d were refused", refused)
-	}
-	for range 200 {
-		if paid, ok := r.Connection(after(0), nil); paid || !ok {
-			t.Fatal("a server with CPU to spare must make the handshake, so that it can say how long to wait")
-		}
-	}
-	r.run(2*calm, 0, 0)
-	if refused := r.crowd(t); refused > 0 {
-		t.Errorf("with the queue gone, %d were refused", refused)
-	}
-}
-
-func TestAServerShortOfCPUMakesNoMoreHandshakesThanThereIsRoomFor(t *testing.T) {
-	r := newRig()
-	r.run(standing, time.Second, 0)
-	if paid, ok := r.Connection(after(0), nil); paid || !ok {
-		t.Fatal("while refusals are few, each must get its handshake, so that it can be told how long to wait")
-	}
-	for ticks := range time.Duration(3 * calm) {
-		if r.Swamped() && ticks*tick < 2*time.Second {
-			t.Fatal("connections are reset in a burst that questions could wait out")
-		}
-		r.crowd(t)
-		r.run(1, time.Second, 0)
-	}
-	r.fresh.valve.skip = 0
-	r.fresh.valve.stride = 0 // so that any arrival may have credit
-	r.fresh.valve.flow = 0   // so it earns no more
-	admitted := 0
-	r.fresh.valve.credit = 3
-	for range 20 {
-		paid, ok := r.Connection(after(0), nil)
-		if !ok {
-			continue
-		}
-		admitted++
-		if _, ok := r.Admit(carrier, refusal.Unstated, paid); !ok {
-			t.Error("a connection was let in, and its first request refused")
-		}
-	}
-	if admitted != 3 {
-		t.Errorf("with room for 3, %d of 20 were let in", admitted)
-	}
-	r.run(2*window, time.Second, 0)
-	if !r.Swamped() {
-		t.Error("a gap between bursts of refusals would let every connection in")
-	}
-	r.run(2*calm, time.Second, 0)
-	if r.Swamped() {
-		t.Error("connections are still reset, long after the last refusal")
-	}
-}
-
 func after(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
 
-func TestAServerThatCannotAcceptInTimeMakesNoHandshakeUntilItCan(t *testing.T) {
-	r := newRig()
-	if _, ok := r.Connection(after(time.Minute), nil); !ok {
-		t.Fatal("a server that was only paused must take what has waited")
-	}
-	r.run(standing, time.Second, 0)
-	// Resets are quick, so nothing else in the process waits meanwhile.
-	for range 3 * calm {
-		for range 100 {
-			if _, ok := r.Connection(after(time.Second), nil); ok {
-				t.Fatal("a handshake is made while the listener's queue stands")
+func stating(p refusal.Priority) func() (netip.Addr, refusal.Priority) {
+	return func() (netip.Addr, refusal.Priority) { return carrier, p }
+}
+
+func TestEachKindOfLoadLowersTheRateUntilItEnds(t *testing.T) {
+	for name, overload := range map[string]func(*rig) Reading{
+		"busy processors":    func(*rig) Reading { return Reading{Busy: 1} },
+		"slow turns":         func(*rig) Reading { return Reading{Turn: time.Second} },
+		"lagging loops":      func(r *rig) Reading { r.lag = floodLag; return Reading{} },
+		"busy gateways":      func(r *rig) Reading { r.gateways = 2; return Reading{} },
+		"a queue further on": func(r *rig) Reading { r.further = time.Second; return Reading{} },
+	} {
+		simulate(t, func(t *testing.T, r *rig) {
+			for range 8 {
+				r.step(overload(r))
 			}
-		}
-		r.run(1, 0, 0)
-	}
-	if !r.Swamped() || r.fresh.valve.rate > leastRate {
-		t.Errorf("the queue would fill again at once: swamped %v, at %.0f a second", r.Swamped(), r.fresh.valve.rate)
-	}
-	if !r.Continue() || r.begun.engaged.Load() {
-		t.Error("work that has begun is held")
-	}
-	r.run(2*calm, 0, 0)
-	if _, ok := r.Connection(after(0), nil); !ok {
-		t.Error("with the queue gone, a connection is reset")
+			if refused := r.crowd(t); refused == 0 || refused == 200 {
+				t.Errorf("with %s, %d were refused", name, refused)
+			}
+			r.lag, r.gateways = 0, 0
+			if r.run(3*time.Second, 0, 0); r.crowd(t) > 0 {
+				t.Errorf("3 s after %s, requests are refused", name)
+			}
+		})
 	}
 }
 
-func TestAShortQueueIsNoReasonToRefuse(t *testing.T) {
-	r := newRig()
-	r.run(2*draining, 0, newTarget/2)
-	if refused := r.crowd(t); refused > 0 {
-		t.Errorf("%d were refused", refused)
-	}
-}
-
-// handshakes offers many at once, and returns how many were admitted and the wait that the others were told.
-func (r *rig) handshakes() (admitted, wait int) {
-	for range 200 {
-		if _, asked, ok := r.Handshake(carrier, refusal.Unstated, 0); ok {
-			admitted++
-		} else {
-			wait = asked
-		}
-	}
-	return admitted, wait
-}
-
-func TestOnlyAStandingShortageOfCPURefusesQUIC(t *testing.T) {
+func TestAPauseOrAShortQueueIsNoReasonToRefuse(t *testing.T) {
 	for name, play := range map[string]func(*rig){
-		"a pause":            func(r *rig) { r.run(2, time.Second, 0) },
-		"a queue further on": func(r *rig) { r.run(2*draining, 0, time.Second) },
-		"a short queue":      func(r *rig) { r.run(2*draining, starvedDelay, 0) },
-		"a busy neighbour": func(r *rig) {
+		"a pause":       func(r *rig) { r.run(Tick, time.Minute, time.Minute) },
+		"a short queue": func(r *rig) { r.run(time.Minute, longestTurn/2, longestTurn/2) },
+		"a short lag":   func(r *rig) { r.lag = fullLag * 9 / 10; r.run(time.Minute, 0, 0) },
+		"an issuer that signs on all its processors": func(r *rig) {
+			r.Path = nil
 			for range 100 {
-				r.run(standing, time.Millisecond, 0)
-				r.run(standing-1, 2*newTarget, 0)
+				r.step(Reading{Busy: 1})
 			}
 		},
 	} {
 		r := newRig()
-		play(r)
-		if _, wait := r.handshakes(); wait > 0 {
-			t.Errorf("after %s a handshake is refused", name)
+		if play(r); r.crowd(t) > 0 {
+			t.Errorf("after %s, requests are refused", name)
 		}
 	}
 }
 
-// verdicts are what became of the questions of one tick, with the longest wait that any was told.
-type verdicts struct{ admitted, noHandshake, wait int }
-
-// ask plays one tick, in which questions come on new QUIC connections to loops with the given lag. It needs a simulated clock.
-func (r *rig) ask(questions int, waited, lag time.Duration) (v verdicts) {
-	for range questions {
-		time.Sleep(tick / time.Duration(questions))
-		paid, wait, ok := r.Handshake(carrier, refusal.Unstated, waited)
-		if !ok {
-			v.noHandshake++
-		} else if wait, ok = r.Admit(carrier, refusal.Unstated, paid); ok {
-			v.admitted++
+func TestALoadThatIsNotOfItsMakingLeavesALightOneAlone(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		for range time.Minute / Tick {
+			if v := r.ask(1, refusal.New, floodLag); v.admitted != 1 {
+				t.Fatalf("%+v", v)
+			}
 		}
-		v.wait = max(v.wait, wait)
-	}
-	r.Lag = func() time.Duration { return lag }
-	r.run(1, 0, 0)
-	return v
+	})
 }
 
-func TestLoopsThatGoOnLaggingRefuseHandshakesAndThenTellPhonesToGiveUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig()
-		for range standing {
-			r.ask(0, 0, 2*newTarget)
+func TestTheRateReturnsSoonAfterALongStall(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.flood()
+		for range 4 * time.Second / Tick {
+			r.ask(50, refusal.New, 0)
 		}
-		for age := range 2 * lastsAfter {
-			want := briefWait
-			if age >= lastsAfter {
-				want = refusal.MaxWait
+		if v := r.ask(50, refusal.New, 0); v.admitted != 50 {
+			t.Errorf("4 s later: %+v", v)
+		}
+	})
+}
+
+func TestRefusalsBookPlacesForTenSecondsAndAreThenFinal(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		var waits []int
+		for len(waits) < int(2*longestBurst/Tick) {
+			if v := r.ask(5, refusal.New, floodLag); v.noHandshake > 0 {
+				waits = append(waits, v.wait)
 			}
-			if v := r.ask(200, 0, 2*newTarget); v.admitted == 0 || v.wait != want || (v.noHandshake > 0) != (age >= floodsAfter) {
-				t.Fatalf("after %d ticks: %+v", age, v)
+		}
+		for i, wait := range waits {
+			if final := time.Duration(i)*Tick >= longestBurst; final != (wait == refusal.MaxWait) || i == 0 && wait > 0 {
+				t.Fatalf("in tick %d of the refusals, a wait of %d s", i, wait)
 			}
 		}
-		for range calm/2 + 1 {
-			r.ask(0, 0, 0)
+		if v := r.ask(50, refusal.Waiting, floodLag); v.admitted == 0 || v.wait > shortWait {
+			t.Errorf("those that had their places: %+v", v)
 		}
-		if _, wait := r.handshakes(); wait > 0 {
-			t.Error("the loops keep up, and handshakes are still refused")
+	})
+}
+
+func TestCopiesGiveWayFirstThenSpareCallsThenNewQuestions(t *testing.T) {
+	order := []refusal.Priority{refusal.Early, refusal.Spare, refusal.New, refusal.Waiting}
+	simulate(t, func(t *testing.T, r *rig) {
+		r.run(time.Second, 0, 2*longestTurn)
+		for i, p := range order {
+			passed := 0
+			for ok := true; ok; passed++ {
+				_, _, ok = r.Handshake(carrier, p, 0)
+			}
+			if passed < 2 {
+				t.Errorf("%q finds no room once %q have had theirs", p, order[:i])
+			}
+		}
+		if _, _, ok := r.Handshake(carrier, refusal.Begun, 0); !ok {
+			t.Error("begun work is refused")
+		}
+	})
+}
+
+// Refetches in a rollout can be most of a relay's work.
+func TestSpareCallsAndCopiesNeverCloseTheBook(t *testing.T) {
+	for _, p := range []refusal.Priority{refusal.Spare, refusal.Early} {
+		simulate(t, func(t *testing.T, r *rig) {
+			for range time.Minute / Tick {
+				if _, ok := r.Admit(carrier, refusal.New, false); !ok || r.book.closed() {
+					t.Fatalf("beside %q, a question is refused or would be for good", p)
+				}
+				r.ask(100, p, floodLag)
+			}
+		})
+	}
+}
+
+func TestAQuestionThatWasLetInIsNotJudgedAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.flood()
+		for range 100 {
+			if v := r.ask(200, refusal.New, floodLag); v.admitted == 0 || v.admitted+v.noHandshake != 200 {
+				t.Fatalf("%+v", v)
+			}
+			if _, ok := r.Step(carrier); !ok || !r.Continue() {
+				t.Fatal("a later step is refused")
+			}
 		}
 	})
 }
@@ -228,35 +231,109 @@ func TestStallsAndShortBurstsCostNoAnswer(t *testing.T) {
 	for name, c := range map[string]struct {
 		questions   int
 		lag, length time.Duration // in every 20 s
-		floods      bool
 	}{
-		"a machine that is always late":  {usual, newTarget * 3 / 4, 20 * time.Second, false},
-		"a host that steals time":        {usual, 3 * newTarget, 4 * time.Second, false},
-		"a short burst":                  {10 * usual, 2 * newTarget, 4 * time.Second, false},
-		"a burst that is nearly lasting": {10 * usual, 2 * newTarget, 8 * time.Second, true},
+		"a host that steals time": {usual, 300 * time.Millisecond, 4 * time.Second},
+		"a short burst":           {10 * usual, floodLag, 4 * time.Second},
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				r := newRig()
-				for at := time.Duration(0); at < 2*time.Minute; at += tick {
-					questions, lag := usual, time.Duration(0)
-					if at%(20*time.Second) >= 20*time.Second-c.length {
-						questions, lag = c.questions, c.lag
-					}
-					if v := r.ask(questions, lag, lag); v.wait > briefWait || v.noHandshake > 0 && !c.floods || !r.Continue() {
-						t.Fatalf("at %v: %+v", at, v)
-					}
+		simulate(t, func(t *testing.T, r *rig) {
+			for at := time.Duration(0); at < 2*time.Minute; at += Tick {
+				questions, lag := usual, time.Duration(0)
+				if at%(20*time.Second) >= 20*time.Second-c.length {
+					questions, lag = c.questions, c.lag
 				}
-			})
+				if v := r.ask(questions, refusal.Unstated, lag); v.wait > shortWait || v.noHandshake > 0 || !r.Continue() {
+					t.Fatalf("%s, at %v: %+v", name, at, v)
+				}
+			}
 		})
 	}
 }
 
+// Neighbours on its cores give this relay a lag that it would not have alone, however few it admits.
+func TestALagThatRefusingCannotCureCostsLittleOfTheRate(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		const capacity = 50 // in a tick
+		var queue, admitted int
+		for at := time.Duration(0); at < time.Minute; at += Tick {
+			v := r.ask(4*capacity, refusal.New, 2*deepLag+time.Duration(queue)*Tick/capacity)
+			if queue = max(queue+v.admitted-capacity, 0); at >= 20*time.Second {
+				admitted += v.admitted
+			}
+		}
+		if share := float64(admitted) / float64(capacity*40*time.Second/Tick); share < 0.8 {
+			t.Errorf("it admitted %.2f of its capacity", share)
+		}
+	})
+}
+
+func TestAFloodOfNewQuestionsKeepsOutNoResume(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		for age := range 2 * longestBurst / Tick {
+			r.ask(200, refusal.New, floodLag)
+			for range 50 {
+				paid, _, ok := r.Handshake(carrier, refusal.Begun, floodLag)
+				if _, admitted := r.Admit(carrier, refusal.Begun, paid); !ok || !admitted {
+					t.Fatalf("after %d ticks: handshake %v, view %v", age, ok, admitted)
+				}
+			}
+			if _, ok := r.Connection(after(floodLag), stating(refusal.Begun)); !ok {
+				t.Fatalf("after %d ticks, a resume over TCP is reset", age)
+			}
+		}
+		if !r.book.closed() {
+			t.Error("that was no flood")
+		}
+	})
+}
+
+func TestALateResumeIsTakenWhileItsPhoneStillWaitsForIt(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		if _, ok := r.Connection(after(time.Minute), stating(refusal.Unstated)); !ok {
+			t.Fatal("a server that was only paused must take what has waited")
+		}
+		r.flood()
+		for waited, want := range map[time.Duration]bool{700 * time.Millisecond: true, 2 * time.Second: false} {
+			if _, _, ok := r.Handshake(carrier, refusal.Begun, waited); ok != want {
+				t.Errorf("after %v: admitted %v", waited, ok)
+			}
+		}
+	})
+}
+
+// A handshake lets a caller hear how long to wait, or resume.
+func TestARelayWhoseGatewaysAreFullMakesEveryHandshakeThatStatesNoPriority(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.gateways = 2
+		for range 2 * longestBurst / Tick {
+			if v := r.ask(100, refusal.Unstated, 0); v.noHandshake > 0 {
+				t.Fatalf("%+v", v)
+			}
+		}
+		if v := r.ask(100, refusal.Unstated, 0); v.wait != refusal.MaxWait {
+			t.Errorf("%+v", v)
+		}
+	})
+}
+
+// Browsers and earlier apps state no priority over TCP, so their resumes are refused as often as new questions.
+func TestKnownIssueAFloodKeepsOutResumesThatStateNoPriority(t *testing.T) {
+	refused := 0
+	simulate(t, func(_ *testing.T, r *rig) {
+		r.flood()
+		for range 100 {
+			if _, ok := r.Connection(after(floodLag+leavingTime), stating(refusal.Unstated)); !ok {
+				refused++
+			}
+		}
+	})
+	known.Issue(t, refused > 0, "%d of 100 connections were reset", refused)
+}
+
 func TestAPhoneThatHearsFromALaggingLoopCostsNoHandshakeOverTCP(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
 		const lag, trip = 80 * time.Millisecond, 60 * time.Millisecond
-		r := newRig()
-		r.ask(0, 0, lag)
+		r.lag = lag
+		r.run(4*Tick, 0, 0)
 		came := time.Now()
 		stays := func() time.Duration { return time.Since(came) }
 		leaves := func() time.Duration {
@@ -265,42 +342,54 @@ func TestAPhoneThatHearsFromALaggingLoopCostsNoHandshakeOverTCP(t *testing.T) {
 			}
 			return stays()
 		}
-		for range 100 {
-			if _, ok := r.Connection(leaves, nil); ok {
-				t.Fatal("a handshake is made for a phone that is about to leave")
-			}
-		}
-		if _, ok := r.Connection(stays, nil); !ok || stays() > lag+leavingTime {
-			t.Errorf("a phone with only TCP, behind those: admitted %v, after %v", ok, stays())
-		}
-		for range window {
-			r.ask(0, 0, 0)
+		if _, ok := r.Connection(leaves, stating(refusal.Unstated)); ok {
+			t.Fatal("a handshake is made for a phone that is about to leave")
 		}
 		came = time.Now()
-		if _, ok := r.Connection(stays, nil); !ok || stays() > 0 {
+		if _, ok := r.Connection(stays, stating(refusal.Unstated)); !ok || stays() > lag+leavingTime {
+			t.Errorf("a phone with only TCP: admitted %v, after %v", ok, stays())
+		}
+		r.lag = 0
+		r.run(3*time.Second, 0, 0)
+		came = time.Now()
+		if _, ok := r.Connection(stays, stating(refusal.Unstated)); !ok || stays() > 0 {
 			t.Errorf("once the loops have caught up: admitted %v, after %v", ok, stays())
 		}
 	})
 }
 
+func TestAStormOfTCPConnectionsGetsFewHandshakesFromItsFirstSecond(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.lag = time.Second
+		r.run(4*Tick, 0, 0)
+		made := 0
+		for began := time.Now(); time.Since(began) < time.Second; time.Sleep(time.Millisecond) {
+			if _, ok := r.Connection(after(staleAfter), stating(refusal.Unstated)); ok {
+				made++
+			}
+		}
+		if made < leastRate || made > 3*leastRate {
+			t.Errorf("%d handshakes in a second", made)
+		}
+	})
+}
+
 func TestLoopsThatAreFarBehindLeaveNewTCPConnectionsToTheKernel(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig()
+	simulate(t, func(t *testing.T, r *rig) {
 		accept := func() time.Duration {
 			began := time.Now()
 			for range 100 {
-				r.Connection(after(-1), nil)
+				r.Connection(after(-1), stating(refusal.Unstated))
 			}
 			return time.Since(began)
 		}
-		if r.ask(0, 0, 2*time.Second); accept() < time.Second {
+		r.lag = 2 * time.Second
+		if r.run(2*Tick, 0, 0); accept() < time.Second {
 			t.Error("over 100 connections a second are accepted")
 		}
-		for range 2 * time.Second / tick {
-			r.ask(0, 0, 0)
-		}
-		if took := accept(); took > 0 {
-			t.Errorf("2 s after the loops caught up, 100 connections take %v", took)
+		r.lag = 0
+		if r.run(time.Second, 0, 0); accept() > 0 {
+			t.Error("the loops have caught up, and connections still wait")
 		}
 	})
 }

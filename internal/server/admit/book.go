@@ -1,73 +1,82 @@
 package admit
 
 import (
-	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 const (
-	// The book is full at longestWait, which is about what a question with no deadline has the patience for.
-	// Once it has grown for longer than a burst lasts, it is full at lastingWait, so that nobody is let in with too little time.
-	longestWait, lastingWait = 27 * time.Second, 15 * time.Second
-	longestBurst             = 5 * time.Second
-	// No place is later than lastPlace. That leaves a question time for more tries.
-	lastPlace = 23 * time.Second
-	// A server that was idle does not yet know its capacity, so the wait grows by at most steepest seconds in a second.
-	steepest = 6
-	// A question is refused firstTries times, at different relays, before it waits.
+	// A question is refused at firstTries relays before it waits.
 	firstTries = 2
-	// An answer costs about as much as refusalsPerAnswer, so the capacity is greater once a burst has ended.
-	refusalsPerAnswer = 50
-	// The rate of admissions is averaged over rateMemory. Its peak fades over capacityFades, so that a stall does not lengthen the waits.
-	rateMemory, capacityFades = 2 * time.Second, 20 * time.Second
+	// shortWait is the seconds for which a caller that has no place is asked to stay away.
+	shortWait = 1
+	// A backlog stands while callers are refused, and new ones ask for over standingShare of the rate. Otherwise it
+	// is draining, and the time for which it has stood is forgotten drainSpeed times as fast.
+	standingShare, drainSpeed = 0.9, 5
+	// Places go by the most that was lately admitted, which fades over capacityFades, so that a stall does not lengthen the waits.
+	// Near a full load the rate is the capacity, so it then fades over steadyFades.
+	capacityFades, steadyFades = 20 * time.Second, 3 * time.Second
+	// A book closes once its backlog has stood for longestBurst. It is full at mostBacklog, which is about a question's patience,
+	// or at lastingBacklog after half of that time. No place is later than lastPlace, which leaves a question time for more tries.
+	longestBurst                           = 10 * time.Second
+	mostBacklog, lastingBacklog, lastPlace = 27 * time.Second, 15 * time.Second, 23 * time.Second
 )
 
-// A book gives each refused question the next second that has room for it. It counts questions, and keeps nothing about any one.
-// A place that nobody comes back for is not lost: the valve gives it to a new question.
+// A book gives each refused question the next time that has room for it. It keeps nothing about any one.
 type book struct {
-	wait atomic.Int64 // for the next place
-
-	// Only step uses these.
-	booked             float64       // places that lie ahead
-	age                time.Duration // since there were none
-	admitted, deferred float64       // new questions a second that lately got in at once, and that did not
-	recent             float64       // questions admitted in a second
-	capacity           float64       // the best of that, lately
+	backlog time.Duration // until the last place that was given
+	stood   time.Duration
+	// asked counts the first contacts in this tick, and demand is their recent number a second.
+	asked, demand float64
+	capacity      float64 // a second
+	strained      int     // ticks for which the last refusal still counts as recent
 }
 
-// step ends a tick, given what passed and what was refused in it. closed says that new questions were told to give up.
-func (b *book) step(passed, refused counts, closed bool) {
-	came := refused[refusal.New] / firstTries
-	b.admitted += (passed[refusal.New]/tick.Seconds() - b.admitted) * 2 / window
-	b.deferred += (came/tick.Seconds() - b.deferred) * 2 / window
-	b.recent += (passed.sum() - passed[refusal.Spare] + refused[refusal.New]/refusalsPerAnswer - b.recent*tick.Seconds()) / rateMemory.Seconds()
-	b.capacity = max(b.capacity*(1-tick.Seconds()/capacityFades.Seconds()), b.recent, leastCrowd)
-	if !closed {
-		b.booked += came + refused[refusal.Waiting] // One that came back in vain takes a second place.
-	}
-	b.age += tick
-	if b.booked -= b.capacity * tick.Seconds(); b.booked <= 0 {
-		b.booked, b.age = 0, 0
-	}
-	wait := min(time.Duration(b.booked/b.capacity*float64(time.Second)), steepest*b.age)
-	if b.admitted > 2*b.deferred {
-		wait = 0 // Most get in at once, so those that were booked are not coming back.
-	}
-	b.wait.Store(int64(wait))
+// closed reports whether the overload is more than a burst, so that a new question should give up.
+func (b *book) closed() bool {
+	return b.stood >= longestBurst || b.backlog >= mostBacklog || b.stood >= longestBurst/2 && b.backlog >= lastingBacklog
 }
 
-// place returns in how many seconds a question that is refused now should come back.
-func (b *book) place() int {
-	return max(int(min(time.Duration(b.wait.Load()), lastPlace)/time.Second), briefWait)
+// admit counts a caller that was let in.
+func (b *book) admit(p refusal.Priority) {
+	if p != refusal.Waiting {
+		b.asked++
+	}
 }
 
-// draining reports whether new questions have become too few to keep the book full, as after a burst. The server then has time for all.
-func (b *book) draining() bool { return b.booked > 0 && b.admitted+b.deferred < b.capacity }
+// refuse returns for how many seconds a caller should stay away.
+func (b *book) refuse(p refusal.Priority) (wait int) {
+	if p == refusal.New || p == refusal.Unstated {
+		b.asked, b.strained = b.asked+1.0/firstTries, calm
+	}
+	if p != refusal.Waiting && b.closed() {
+		return refusal.MaxWait
+	}
+	if p == refusal.New || p == refusal.Waiting {
+		b.backlog = min(b.backlog+time.Duration(float64(time.Second)/b.capacity/firstTries), mostBacklog)
+	}
+	switch {
+	case p != refusal.New: // One that has had its place goes ahead of those that have theirs later, and the others get none.
+		return shortWait
+	case b.backlog <= refusal.BriefWait:
+		return 0
+	}
+	return max(int(min(b.backlog, lastPlace)/time.Second), shortWait)
+}
 
-// full reports whether a question that began to wait now would most likely run out of patience.
-func (b *book) full() bool {
-	wait := time.Duration(b.wait.Load())
-	return (wait > longestWait || wait > lastingWait && b.age > longestBurst) && !b.draining()
+// step ends a tick, at a server that admits so many a second at that load.
+func (b *book) step(rate, load float64) {
+	fades := capacityFades
+	if load > 0.5 && load < 2 {
+		fades = steadyFades
+	}
+	b.capacity = max(rate, b.capacity*(1-ratio(Tick, fades)))
+	b.demand += (b.asked/Tick.Seconds() - b.demand) / loadTicks
+	if b.strained > 0 && b.demand > standingShare*rate {
+		b.stood = min(b.stood+Tick, 2*longestBurst)
+	} else {
+		b.stood = max(b.stood-drainSpeed*Tick, 0)
+	}
+	b.asked, b.strained, b.backlog = 0, max(b.strained-1, 0), max(b.backlog-Tick, 0)
 }

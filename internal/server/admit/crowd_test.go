@@ -18,10 +18,10 @@ import (
 // relay's, on a core that is a sixth as fast.
 const (
 	slowdown      = 6
-	crowdRefusal  = refusalCost * slowdown
-	crowdHello    = handshakeCost * slowdown
-	crowdAnswer   = restCost * slowdown
-	crowdCapacity = 2 * float64(time.Second) / float64(crowdHello+crowdAnswer)
+	crowdRefusal  = 15 * time.Microsecond * slowdown
+	crowdHello    = 250 * time.Microsecond * slowdown
+	crowdAnswer   = 550 * time.Microsecond * slowdown
+	crowdCapacity = 2 * fullBusy * float64(time.Second) / float64(crowdHello+crowdAnswer)
 	crowdTrip     = 60 * time.Millisecond
 )
 
@@ -63,9 +63,11 @@ func (c *crowd) after(d time.Duration, do func()) { heap.Push(&c.agenda, event{t
 // A modelRelay does its jobs in order. Each is told how long it has waited, and returns what it costs.
 type modelRelay struct {
 	*rig
-	crowd    *crowd
-	jobs     []job
-	caughtUp bool
+	crowd *crowd
+	jobs  []job
+	// These are of the jobs of this tick.
+	spent, waited, done time.Duration
+	busy                float64
 }
 
 type job struct {
@@ -90,26 +92,22 @@ func (r *modelRelay) answer() {
 }
 
 func (r *modelRelay) work() {
-	r.crowd.after(r.jobs[0].do(time.Since(r.jobs[0].came)), func() {
+	waited := time.Since(r.jobs[0].came)
+	cost := r.jobs[0].do(waited)
+	r.spent, r.waited, r.done = r.spent+cost, r.waited+waited, r.done+1
+	r.crowd.after(cost, func() {
 		if r.jobs = r.jobs[1:]; len(r.jobs) > 0 {
 			r.work()
-		} else {
-			r.caughtUp = true
 		}
 	})
 }
 
-func (r *modelRelay) lag() (lag time.Duration) {
-	if !r.caughtUp && len(r.jobs) > 0 {
-		lag = time.Since(r.jobs[0].came)
-	}
-	r.caughtUp = false
-	return lag
-}
-
 func (r *modelRelay) tick() {
-	r.step(0)
-	r.crowd.after(tick, r.tick)
+	r.busy += (min(ratio(r.spent, Tick), 1) - r.busy) / busyTicks
+	r.lag = r.waited / max(r.done, 1)
+	r.spent, r.waited, r.done = 0, 0, 0
+	r.step(Reading{Busy: r.busy})
+	r.crowd.after(Tick, r.tick)
 }
 
 // A caller drives one question until a relay lets it in, or it gives up.
@@ -165,9 +163,6 @@ func (p *caller) send(s question.Send) {
 		names = s.Avoid[:1]
 	}
 	name := names[p.dice.IntN(len(names))]
-	if s.Priority == refusal.Early {
-		s.Priority, s.ViewPriority = refusal.Unstated, refusal.Unstated // This relay does not know the word.
-	}
 	p.machine.Sent(s.ID, name, false)
 	p.open[s.ID] = true
 	r := p.relays[name]
@@ -243,7 +238,7 @@ func play(stages ...stage) []fate {
 	c := &crowd{start: time.Now(), dice: rand.New(rand.NewPCG(1, 2)), relays: map[string]*modelRelay{}}
 	for _, name := range crowdRelays {
 		r := &modelRelay{rig: newRig(), crowd: c}
-		r.Lag, c.relays[name] = r.lag, r
+		c.relays[name] = r
 		r.tick()
 	}
 	var begins time.Duration

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"math"
 	"net/netip"
-	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/refusal"
@@ -14,7 +13,7 @@ const (
 	// Sources are counted in shareBuckets, so one phone in that many is taken for any given host.
 	shareBuckets = 4096
 	// All counts are halved every halvingTicks.
-	halvingTicks = int(2 * time.Second / tick)
+	halvingTicks = int(2 * time.Second / Tick)
 	// A source may be ahead of the others by so many standard deviations, which lets any source pass 16 times in a row.
 	leadByChance = 4
 	// The others count as having had assumedPasses more, so that a few refusals of strangers say nothing against
@@ -61,7 +60,6 @@ func (u *usage) halve() {
 type shares struct {
 	hash func(netip.Addr) uint64
 
-	mu      sync.Mutex
 	all     usage
 	buckets [shareBuckets]usage
 	largest float64 // that any bucket has offered
@@ -85,22 +83,13 @@ func (s *shares) of(source netip.Addr) *usage {
 // counts as passed either way, since it has competed with resumes alone.
 func (s *shares) note(source netip.Addr, granted refusal.Priority, ok bool) {
 	own := s.of(source)
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	passed := ok || granted == refusal.Begun && s.isHeavy(own)
 	own.first.add(passed)
 	s.all.first.add(passed)
 	s.count(own, granted, ok)
 }
 
-// noteStep counts a verdict on any other request.
-func (s *shares) noteStep(source netip.Addr, granted refusal.Priority, ok bool) {
-	own := s.of(source)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.count(own, granted, ok)
-}
-
+// count counts a verdict on any request.
 func (s *shares) count(own *usage, granted refusal.Priority, passed bool) {
 	own.add(passed)
 	s.all.add(passed)
@@ -113,10 +102,8 @@ func (s *shares) count(own *usage, granted refusal.Priority, passed bool) {
 // grant returns the priority that a source gets when it states p. To state none is a claim too: that this may be a resume.
 func (s *shares) grant(source netip.Addr, p refusal.Priority) refusal.Priority {
 	own, floods := s.of(source), s.floods(source)
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	switch {
-	case p == refusal.Spare:
+	case p == refusal.Spare, p == refusal.Early:
 		return p
 	case floods, s.exceeded(own.first):
 		return refusal.New
@@ -129,8 +116,6 @@ func (s *shares) grant(source netip.Addr, p refusal.Priority) refusal.Priority {
 // floods reports whether a source is one of the heavy ones, while their priorities are keeping the others out.
 func (s *shares) floods(source netip.Addr) bool {
 	own := s.of(source)
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	return s.lightRefused && s.isHeavy(own) && s.heavyClaims > max(s.all.passed/2, freeClaims)
 }
 
@@ -146,8 +131,6 @@ func (s *shares) exceeded(own account) bool {
 
 // step ends a tick. limitsBegun says that work which has begun is being refused, whatever its source.
 func (s *shares) step(limitsBegun bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.ticks++; s.all.offered < 1 {
 		return
 	}

@@ -58,8 +58,8 @@ func compete(t *testing.T, streams ...stream) (passed []float64) {
 					}
 				}
 			}
-			if at%tick == 0 {
-				r.step(0)
+			if at%Tick == 0 {
+				r.step(Reading{})
 			}
 		}
 	})
@@ -130,7 +130,7 @@ func TestAHostThatStopsHasItsPrioritiesBack(t *testing.T) {
 	if got := r.shares.grant(host, refusal.Begun); got != refusal.New {
 		t.Fatalf("ahead of all others, it gets %q", got)
 	}
-	r.run(int(15*time.Second/tick), 0, 0)
+	r.run(15*time.Second, 0, 0)
 	if got := r.shares.grant(host, refusal.Begun); got != refusal.Begun {
 		t.Errorf("15 s later, it gets %q", got)
 	}
@@ -195,7 +195,7 @@ func TestPhonesBehindOneAddressAllResumeInADeepOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dice := newRig(), rand.New(rand.NewPCG(1, 2))
 		for at := range 200 {
-			time.Sleep(tick)
+			time.Sleep(Tick)
 			for range 25 {
 				r.Admit(anyPhone(dice), refusal.New, false)
 			}
@@ -204,10 +204,10 @@ func TestPhonesBehindOneAddressAllResumeInADeepOverload(t *testing.T) {
 					t.Fatalf("resume %d was refused", 50*(at-190)+n)
 				}
 			}
-			r.run(1, 2*newTarget, 0)
+			r.run(Tick, 2*longestTurn, 0)
 		}
-		if _, _, ok := r.Handshake(carrier, refusal.Begun, 0); !ok || !r.rationing() {
-			t.Errorf("after them, a resume's hello: admitted %v, rationing %v", ok, r.rationing())
+		if _, _, ok := r.Handshake(carrier, refusal.Begun, 0); !ok || !r.fresh.limiting {
+			t.Errorf("after them, a resume's hello: admitted %v, rationing %v", ok, r.fresh.limiting)
 		}
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // A fleet is nodes that each finish ten questions a second, and are full from a queue of ten down to one of five.
@@ -18,9 +20,9 @@ type tally struct{ early, late, served float64 } // refused before the draw and 
 // offer plays new questions at a multiple of the capacity, and returns shares of the capacity.
 func (f *fleet) offer(load float64, length time.Duration) (t tally) {
 	const speed, limit = 10, 10
-	perTick := speed * tick.Seconds()
+	perTick := speed * Tick.Seconds()
 	each := 1 / (speed * length.Seconds() * float64(len(f.queues)))
-	for range length / tick {
+	for range length / Tick {
 		for range int(load*perTick*float64(len(f.queues)) + rand.Float64()) {
 			switch n := rand.N(len(f.queues)); {
 			case f.refuses():
@@ -72,9 +74,42 @@ func TestABriefOrPartialShortageIsLeftToTheNodes(t *testing.T) {
 			t.Fatalf("bursts of 8 s had %v refused", got)
 		}
 	}
-	for range time.Hour / tick {
+	for range time.Hour / Tick {
 		if f.step(0.45); f.engaged.Load() {
 			t.Fatal("most of the fleet has room, and questions are refused")
 		}
+	}
+}
+
+func TestFullNodesHoldBusyDevicesAtOnceAndNeverAQuestionThatHasItsSeat(t *testing.T) {
+	r := newRig()
+	r.Full = func() float64 { return 1 }
+	for _, stage := range []struct {
+		length time.Duration
+		waits  [refusal.Begun + 1]int // 0 is for one that is admitted
+	}{
+		{Tick, [...]int{refusal.Waiting: shortWait, refusal.Begun: 0}},
+		{8 * time.Second, [...]int{refusal.Waiting: shortWait, refusal.Begun: 0}},
+		{4 * time.Second, [...]int{refusal.MaxWait, refusal.MaxWait, refusal.MaxWait, refusal.MaxWait, 0}},
+	} {
+		r.run(stage.length, 0, 0)
+		for p, want := range stage.waits {
+			if wait, ok := r.Admit(carrier, refusal.Priority(p), false); ok != (want == 0) || !ok && wait != want {
+				t.Errorf("%v later, %q: admitted %v, with a wait of %d s", stage.length, refusal.Priority(p), ok, wait)
+			}
+		}
+	}
+}
+
+// Holding busy devices keeps the share of full nodes under a half, however much they ask.
+func TestBusyDevicesAreNotHeldForLongerThanOthersWaitAtTheirSeats(t *testing.T) {
+	r := newRig()
+	r.Full = func() float64 { return mostFull }
+	r.run(12*time.Second, 0, 0)
+	if wait, ok := r.Admit(carrier, refusal.Waiting, false); ok || wait != refusal.MaxWait {
+		t.Errorf("a busy device: admitted %v, with a wait of %d s", ok, wait)
+	}
+	if _, ok := r.Admit(carrier, refusal.New, false); !ok {
+		t.Error("half of the fleet has room, and a phone is refused")
 	}
 }

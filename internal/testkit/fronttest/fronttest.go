@@ -153,11 +153,9 @@ func (*Relay) Age() time.Duration { return 2 * time.Second }
 func (r *Relay) Stands(size uint64) bool { return size > r.Withdrawal.Load() }
 
 // Connection implements front.Gate.
-func (r *Relay) Connection(_ func() time.Duration, begun func() (netip.Addr, bool)) (paid, ok bool) {
-	if begun != nil {
-		if source, stated := begun(); stated {
-			r.BegunOverTCP.Store(&source)
-		}
+func (r *Relay) Connection(_ func() time.Duration, hello func() (netip.Addr, refusal.Priority)) (paid, ok bool) {
+	if source, p := hello(); p == refusal.Begun {
+		r.BegunOverTCP.Store(&source)
 	}
 	return false, true
 }

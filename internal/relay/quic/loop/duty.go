@@ -3,6 +3,7 @@ package loop
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/relay/quic"
@@ -59,8 +60,8 @@ func (l *Loop) Attend() {
 }
 
 // notice follows a datagram or the alarm.
-func (l *Loop) notice() {
-	l.readable.Store(true)
+func (l *Loop) notice(readable *atomic.Bool) {
+	readable.Store(true)
 	if l.duty.take() {
 		l.work()
 	}
@@ -87,7 +88,7 @@ func (l *Loop) work() {
 // Go looks at the network only when a processor has nothing to run. So a mere yield would leave an answer's first bytes
 // in their link's socket until the burst had ended.
 func (l *Loop) pause() bool {
-	if l.stopped || l.readable.Load() {
+	if l.stopped || l.unread || l.readable.Load() || l.knocked.Load() {
 		return false
 	}
 	l.alarm = 0

@@ -1,4 +1,4 @@
-// Package loop runs a QUIC server on several cores. Each Loop has a socket and an endpoint of its own, and all the sockets
+// Package loop runs a QUIC server on several cores. Each Loop has sockets and an endpoint of its own, and all the sockets
 // share one port. A loop's goroutines sleep in Go's poller until a datagram, a timer or a letter calls for a turn.
 //
 // The kernel steers each datagram by its connection ID, so it reaches the right loop even after its client's address has changed.
@@ -21,13 +21,13 @@ type Group struct{ loops []*Loop }
 // Listen opens that many loops on addr, or one if ctx has a simulated machine. It calls configure for each.
 func Listen(ctx context.Context, addr string, loops int, configure func(*Loop) quic.ServerConfig) (*Group, error) {
 	var (
-		sockets []socket
-		err     error
+		sockets, doors []socket
+		err            error
 	)
 	if m := machine.Of(ctx); m != nil {
 		sockets, err = onePlain(m.ListenPacket(addr))
 	} else {
-		sockets, err = listenSystem(ctx, addr, min(max(loops, 1), quic.MaxShards))
+		sockets, doors, err = listenSystem(ctx, addr, min(max(loops, 1), quic.MaxShards))
 	}
 	if err != nil {
 		return nil, err
@@ -35,6 +35,9 @@ func Listen(ctx context.Context, addr string, loops int, configure func(*Loop) q
 	g := new(Group)
 	for i, s := range sockets {
 		l := &Loop{group: g, socket: s, start: time.Now(), duty: duty{taken: true}, handedOver: make(chan struct{}, 1)}
+		if doors != nil {
+			l.door = doors[i]
+		}
 		config := configure(l)
 		config.Shard = uint8(i)
 		l.endpoint = quic.NewServer(0, config, s)
@@ -50,7 +53,7 @@ func Listen(ctx context.Context, addr string, loops int, configure func(*Loop) q
 // Use sends new connections only to the first n loops, which at first is all of them. Fewer loops wake less often.
 // A connection stays on its loop. One that is in its first round trip when n changes may have to repeat its early data.
 func (g *Group) Use(n int) error {
-	if len(g.loops) == 1 {
+	if g.loops[0].door == nil {
 		return nil
 	}
 	return g.loops[0].socket.steer(min(max(n, 1), len(g.loops)), len(g.loops))
@@ -90,7 +93,7 @@ func (g *Group) Close() {
 		if l.claimed.Swap(true) {
 			l.Do(l.stop)
 		} else {
-			_ = l.socket.Close() // nothing was written
+			l.closeSockets()
 		}
 	}
 }

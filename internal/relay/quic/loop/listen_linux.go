@@ -27,11 +27,11 @@ func setOptions(raw syscall.RawConn, options ...option) error {
 	return errors.Join(err, failed)
 }
 
-// listenSystem opens n sockets on one port. The first shares it only once it is bound, so that it cannot join the
+// listenSystem opens n sockets, and then n doors, on one port. The first shares it only once it is bound, so that it cannot join the
 // sockets of another program.
-func listenSystem(ctx context.Context, addr string, n int) (sockets []socket, err error) {
+func listenSystem(ctx context.Context, addr string, n int) (sockets, doors []socket, err error) {
 	var config net.ListenConfig
-	for len(sockets) < n && err == nil {
+	for len(sockets) < 2*n && err == nil {
 		var (
 			c net.PacketConn
 			s *batchSocket
@@ -48,9 +48,9 @@ func listenSystem(ctx context.Context, addr string, n int) (sockets []socket, er
 		for _, s := range sockets {
 			_ = s.Close() // nothing was written
 		}
-		return nil, err
+		return nil, nil, err
 	}
-	return sockets, nil
+	return sockets[:n], sockets[n:], nil
 }
 
 // tune forbids fragments, as QUIC must, and asks for the time of each datagram. On a wildcard address it also asks

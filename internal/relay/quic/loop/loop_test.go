@@ -104,22 +104,6 @@ func echo(t *testing.T, conn *quicgo.Conn, size int) {
 	}
 }
 
-func TestALoopHasCaughtUpOnlyIfItEmptiedItsSocketSinceTheLastLook(t *testing.T) {
-	simulate(t, 1, nil, func(t *testing.T, b *bed) {
-		l, release := b.Loops()[0], make(chan struct{})
-		l.Do(func() { <-release })
-		synctest.Wait()
-		l.CaughtUp()
-		if time.Sleep(time.Second); l.CaughtUp() {
-			t.Error("a loop that is stuck has caught up")
-		}
-		close(release)
-		if synctest.Wait(); !l.CaughtUp() {
-			t.Error("the stall is over, and the loop has not caught up")
-		}
-	})
-}
-
 func TestQuicGoGetsAPushAndEarlyDataInOneRoundTrip(t *testing.T) {
 	simulate(t, 1, nil, func(t *testing.T, b *bed) {
 		start := time.Now()

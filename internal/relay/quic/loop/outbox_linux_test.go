@@ -13,12 +13,12 @@ import (
 
 func TestDatagramsArriveAsTheyWereSentWhetherOrNotTheRouteCutsUpRuns(t *testing.T) {
 	for noChecksums := range 2 { // Linux cuts up nothing for a socket that makes none
-		sockets, err := listenSystem(t.Context(), "127.0.0.1:0", 1)
+		sockets, doors, err := listenSystem(t.Context(), "127.0.0.1:0", 1)
 		if err != nil {
 			t.Fatal(err)
 		}
 		s := sockets[0].(*batchSocket)
-		t.Cleanup(func() { s.Close() })
+		t.Cleanup(func() { s.Close(); doors[0].Close() })
 		if err := unix.SetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, noChecksums); err != nil {
 			t.Fatal(err)
 		}

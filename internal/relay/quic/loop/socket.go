@@ -21,7 +21,7 @@ type socket interface {
 	// A Sender's datagrams may wait for flush. One that cannot be sent is lost.
 	quic.Sender
 	flush()
-	// steer shares new connections among the first few of all the sockets that have this one's port.
+	// steer shares new connections among the doors of the first few of all the loops that have this socket's port.
 	steer(few, all int) error
 
 	LocalAddr() net.Addr

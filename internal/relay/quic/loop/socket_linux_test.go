@@ -1,6 +1,7 @@
 package loop_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -139,7 +140,8 @@ func TestAdmissionIsToldHowLongADatagramWaited(t *testing.T) {
 	waited := make(chan time.Duration, 1)
 	var l atomic.Pointer[loop.Loop]
 	config.Admit = func(quic.Attempt) quic.Verdict {
-		waited <- min(l.Load().Waited(), l.Load().Lag())
+		n, sum := l.Load().TakeWaits()
+		waited <- min(l.Load().Waited(), l.Load().Lag(), sum/time.Duration(max(n, 1)))
 		return quic.Verdict{} // the packet then fails to open
 	}
 	g, _ := quictest.Serve(t.Context(), t, "127.0.0.1:0", 1, config)
@@ -158,6 +160,36 @@ func TestAdmissionIsToldHowLongADatagramWaited(t *testing.T) {
 		}
 	}
 	t.Error("no datagram was seen to wait")
+}
+
+// The hellos overfill the door while the loop is held, and the connection's datagram comes after them all.
+func TestAFloodOfHellosSharesNoQueueWithAnOpenConnection(t *testing.T) {
+	const hellos = 10_000
+	config, _ := patientEcho(t)
+	var l atomic.Pointer[loop.Loop]
+	resets := make(chan uint64, hellos)
+	config.Admit = func(quic.Attempt) quic.Verdict {
+		resets <- l.Load().Endpoint().Stats().Resets
+		return quic.Verdict{Action: quic.Ignore}
+	}
+	g, _ := quictest.Serve(t.Context(), t, "127.0.0.1:0", 1, config)
+	l.Store(g.Loops()[0])
+	n := newNAT(g.Addr())
+	defer n.Close()
+	g.Loops()[0].Do(func() {
+		hello := append([]byte("\xc0\x00\x00\x00\x01\x08first ID\x00\x00\x44\x00"), make([]byte, 1200)...)
+		for i := range hellos {
+			binary.BigEndian.PutUint32(hello[10:], uint32(i))
+			n.WriteTo(hello, nil)
+		}
+		n.WriteTo(append([]byte{0x40, quic.IDMark}, make([]byte, 60)...), nil) // Its reset shows that it was read.
+	})
+	for range 50 {
+		if <-resets > 0 {
+			return
+		}
+	}
+	t.Error("the datagram was lost, or waits behind the hellos")
 }
 
 func TestNoWakeUpIsLost(t *testing.T) {

@@ -21,10 +21,11 @@ func steering(few, all uint32) []bpf.Instruction {
 		// A long header has the server's ID once the client knows it. A client's own ID that looks like one does no harm.
 		bpf.LoadAbsolute{Off: longIDAt, Size: 2},
 		bpf.ALUOpConstant{Op: bpf.ALUOpXor, Val: quic.IDMark << 8},
-		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: all, SkipTrue: 2},
-		// Until then it has the random one that the client chose.
+		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: all, SkipTrue: 3},
+		// Until then it has the random one that the client chose, and goes to a door.
 		bpf.LoadAbsolute{Off: longIDAt + 4, Size: 4},
 		bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: few},
+		bpf.ALUOpConstant{Op: bpf.ALUOpAdd, Val: all},
 		bpf.RetA{},
 	}
 }

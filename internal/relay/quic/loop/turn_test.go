@@ -73,3 +73,30 @@ func TestABurstStandsAsideForDatagramsButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+// A slowDoor always has hellos waiting, and each read takes ten times readTime.
+type slowDoor struct {
+	socket
+	spent time.Duration
+}
+
+func (d *slowDoor) read() ([]datagram, bool, error) {
+	time.Sleep(10 * readTime)
+	d.spent += 10 * readTime
+	return nil, true, nil
+}
+
+func TestHellosAndOpenConnectionsEachGetHalfOfAFullLoop(t *testing.T) {
+	flood(t, func(t *testing.T, l *Loop, _ *floodedSocket, _ *quic.Conn) {
+		door := new(slowDoor)
+		l.door = door
+		l.readable.Store(true)
+		l.knocked.Store(true)
+		for began := time.Now(); time.Since(began) < time.Second; {
+			l.turn()
+		}
+		if share := door.spent.Seconds(); share < 0.45 || share > 0.55 {
+			t.Errorf("hellos took %.2f of the time", share)
+		}
+	})
+}
