@@ -82,3 +82,17 @@ func TestGatewaysThatMayLackANodeAreUsedLast(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayGoesByTheLeastLoadOfTheGatewaysThatItWouldUse(t *testing.T) {
+	gs := &gateways{all: []*gateway{refusingGateway(t), refusingGateway(t), refusingGateway(t)}}
+	for i, load := range []float64{0, 3, 2} {
+		gs.all[i].lanes[1].Load().load.Store(uint32(hop.LoadOf(load)))
+	}
+	if load := gs.load(); load != 0 {
+		t.Errorf("one gateway has room, and the load is %v", load)
+	}
+	gs.all[0].lanes[1].Load().fitness.Store(uint32(hop.Behind))
+	if load := gs.load(); load != 2 {
+		t.Errorf("the idle gateway is not in use, and the load is %v", load)
+	}
+}

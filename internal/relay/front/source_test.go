@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/fronttest"
 	"larchmere.example/blindlot/internal/wire/outer"
+	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 func TestTheGateLearnsTheSourceOfARequestOverTCP(t *testing.T) {
@@ -45,5 +46,22 @@ func TestASourceOverItsShareIsRefusedThoughItAsksForNoView(t *testing.T) {
 		if resp.StatusCode != http.StatusServiceUnavailable || resp.Header.Get("Retry-After") != "7" {
 			t.Errorf("%s got %s", path, resp.Status)
 		}
+	}
+}
+
+func TestABusyRelayRefusesAnEarlyCopyOfAnyRequest(t *testing.T) {
+	party := fronttest.NewParty(t)
+	r := party.Start(t)
+	r.Busy.Store(true)
+	req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, r.URL(outer.Path).String(), strings.NewReader("sealed"))
+	req.Header.Set("Content-Type", outer.Plain.RequestType())
+	req.Header.Set(refusal.PriorityField, refusal.Early.String())
+	resp, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: party.Roots}, DisableKeepAlives: true}).RoundTrip(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if _, refused := refusal.Wait(resp); !refused {
+		t.Errorf("got %s", resp.Status)
 	}
 }

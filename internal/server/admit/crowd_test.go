@@ -10,12 +10,11 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
 // This file plays phones' own state machines against the Gates of two relays, whose CPU is a model. The costs are about a real
-// relay's, on a core that is a sixth as fast.
+// relay's, on a core that is a sixth as fast. The capacity is what they answer at a full load.
 const (
 	slowdown      = 6
 	crowdRefusal  = 15 * time.Microsecond * slowdown
@@ -334,10 +333,12 @@ func TestRelaysThatFallBehindInADeepOverloadCatchUp(t *testing.T) {
 }
 
 // A surge begins while the relays stall.
-func TestKnownIssueQuestionsFromTheOnsetOfASurgeAreRefusedLate(t *testing.T) {
-	known.Simulate(t, func(t *testing.T) {
+func TestQuestionsFromTheOnsetOfASurgeAreNotRefusedLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		const s = time.Second
 		onset := count(play(usual, stage{load: 6, length: 5 * s, stall: 2 * s}), 5*s, 10*s)
-		known.Issue(t, onset.refusedLate > onset.refused/100, "%d of %d refusals took over 2 s", onset.refusedLate, onset.refused)
+		if onset.refusedLate > onset.refused/100 {
+			t.Errorf("%d of %d refusals took over 2 s", onset.refusedLate, onset.refused)
+		}
 	})
 }
