@@ -13,7 +13,7 @@ STAMP = -ldflags='-buildid= -X main.version=$(VERSION) -X main.commit=$(COMMIT)'
 LINTER_VERSION = v2.15.0
 LINTER = $(CURDIR)/.tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 PYTHON_TOOLS = .tools/python
-PYTHON_SOURCES = clients/python interop/python experiments/clibrary scripts/vllm scripts/gpu
+PYTHON_SOURCES = clients/python interop/python experiments/clibrary scripts/vllm scripts/whisper scripts/gpu
 VLLM ?= $(CURDIR)/.tools/vllm
 NPM_TOOLS = clients/npm/node_modules
 MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
@@ -36,7 +36,7 @@ FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go interna
 
 .PHONY: build node demo demo-model model test lint unit unit-simulated unit-product unit-planner unit-drill unit-experiments
 .PHONY: check simulate
-.PHONY: vllm e2e-vllm e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm npm-files lint-python lint-npm demo-web page clean
+.PHONY: vllm e2e-vllm whisper-test e2e e2e-quick e2e-year incidents selftest broken known fuzz interop helm cross drills waits dist images clients wheel npm npm-files lint-python lint-npm demo-web page clean
 
 build: node
 	$(BUILD) $(STAMP) -o $(BIN)/ ./cmd/blindlot ./cmd/blindlot-relay
@@ -148,6 +148,14 @@ $(VLLM)/installed: $(wildcard scripts/vllm/*)
 
 e2e-vllm: vllm
 	go test -count=1 -timeout 40m ./e2e -run RealVLLM -vllm $(VLLM)
+
+# Voice notes from a browser, Node.js and Python, through the fabric to the smallest Whisper on that vLLM.
+whisper-test: .tools/whisper/installed
+	cd interop && go test -count=1 -timeout 30m -run Whisper . -whisper $(CURDIR)/.tools
+
+.tools/whisper/installed: $(VLLM)/installed $(wildcard scripts/whisper/*)
+	scripts/whisper/install.sh .tools/vllm $(@D)
+	touch $@
 
 # The runbook's incidents, under load. Needs Linux and promtool.
 incidents:

@@ -49,6 +49,10 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 	case openai.GetModel:
 		return c.getModel(req)
 	default:
+		if clean, ok := req.Context().Value(client.CleanerKey{}).(func(*client.Question)); ok {
+			clean(&q)
+			break
+		}
 		err = errors.New("only these can be sent: " + openai.Routes)
 	}
 	if err != nil {

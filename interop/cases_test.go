@@ -28,6 +28,8 @@ type call struct {
 	// Only the clients that convert files take these. Part is the message's whole content, which Responses sends through that API.
 	Part      object `json:"part"`
 	Responses bool   `json:"responses"`
+	// Recording is a file in base64, to be transcribed in place of a chat. If Then is "record", a browser first plays it into its recorder.
+	Recording string `json:"recording"`
 }
 
 // An outcome is what the app saw.

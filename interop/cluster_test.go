@@ -90,6 +90,9 @@ func up(dir string, flags ...string) (c *cluster, end func(), err error) {
 	return c, end, json.Unmarshal(must(os.ReadFile(c.Device)), c)
 }
 
+// upPatience is how long a cluster may take to be ready.
+var upPatience = time.Minute
+
 // startUp starts a "blindlot up" command, and waits until it is ready.
 func startUp(up *exec.Cmd) (end func(), err error) {
 	up.Stderr = os.Stderr
@@ -98,7 +101,7 @@ func startUp(up *exec.Cmd) (end func(), err error) {
 		return func() {}, err
 	}
 	end = func() { stop(up) }
-	defer time.AfterFunc(time.Minute, func() { up.Process.Signal(syscall.SIGTERM) }).Stop()
+	defer time.AfterFunc(upPatience, func() { up.Process.Signal(syscall.SIGTERM) }).Stop()
 	for lines := bufio.NewScanner(stdout); lines.Scan(); {
 		if strings.HasPrefix(lines.Text(), "ready") {
 			go io.Copy(io.Discard, stdout)

@@ -72,14 +72,16 @@ func echoConfig(t testing.TB) string {
 	server, weights, config := filepath.Join(model, "server"), filepath.Join(model, "weights"), filepath.Join(dir, "node.json")
 	check(t, run("..", "go", "build", "-o", server, "./internal/testkit/testserver"))
 	check(t, os.WriteFile(weights, []byte("Echo:"), 0o600))
-	measured := func(path string) map[string]string {
-		digest := must(exec.Command(binary(t), "release", "digest", path).Output())
-		return map[string]string{"path": path, "sha256": strings.Fields(string(digest))[0]}
-	}
 	writeJSON(t, config, map[string]any{"slots": 16, "model": map[string]any{
-		"server": measured(server), "files": []any{measured(weights)}, "args": []string{"--uds", "{socket}", "--weights", weights},
+		"server": measured(t, server), "files": []any{measured(t, weights)}, "args": []string{"--uds", "{socket}", "--weights", weights},
 	}})
 	return config
+}
+
+// measured returns a file or a folder as a node's configuration names it.
+func measured(t testing.TB, path string) object {
+	digest := must(exec.Command(binary(t), "release", "digest", path).Output())
+	return object{"path": path, "sha256": strings.Fields(string(digest))[0]}
 }
 
 // holdsChat runs a chat from the manual, which reads turns from its input, on an echoCluster. It must fail at a cut answer.

@@ -128,6 +128,11 @@ func convertsFiles(t *testing.T, ask device) {
 		note := object{"type": "input_audio", "input_audio": object{"data": inBase64("note.m4a"), "format": "m4a"}}
 		wantSpeech(t, arrived(t, ask(call{Part: note}), "data:"))
 	})
+	t.Run("a voice note for a transcription gets as far as the node", func(t *testing.T) {
+		if got := ask(call{Recording: inBase64("note.m4a")}); got.Code != blindlot.Rejected || !strings.Contains(got.Message, "this model makes no transcriptions") {
+			t.Errorf("got the code %q, %s", got.Code, got.Message)
+		}
+	})
 
 	playlist := base64.StdEncoding.EncodeToString([]byte("ffconcat version 1.0\nfile note.m4a\n"))
 	for name, c := range map[string]struct {

@@ -29,3 +29,14 @@ That memory could tell one user of a shared client, by a quick answer, that anot
 - FFmpeg opens playlists, which name other files and URLs. The wheel allows it only containers of sound.
 
 In JavaScript a recording is decoded whole before its length is known, since a browser's recorder writes none. A small file of many hours can thus use up the tab's memory. The wheel stops at the limit.
+
+## Transcriptions
+
+| Choice | Why |
+|---|---|
+| vLLM, and not whisper.cpp | The node already knows vLLM's options, socket and errors. A third kind of server would need its own list of safe options, so none was tried |
+| Only a release with `only_transcribes` and no prompt cache | vLLM takes no salt for a transcription. With a cache, a quick answer could show that someone else had sent the same sound |
+| The node streams from vLLM, though the app gets one JSON | vLLM hears 30 s at a time, and its whole answer does not say if a stretch met the limit of 448 tokens. Each stretch ends with a finish reason, so a stream that is cut between two looks whole to the chats' reader. The node therefore demands the usage that ends it |
+| The proxy reads the form, and Go's `RoundTrip` does not | The phone had 3 of its 30,000 lines left, and this takes about 120. So Go, Kotlin and Swift apps cannot transcribe yet |
+
+whisper-tiny is a poor listener to espeak's voice. Of five drugs it spelled only insulin rightly, and heard "a sprint", "fantasyland", "Moraphine" and "Ibu Profen". The test says insulin, so it shows that sound arrives whole, and nothing about a model's fitness for patients.

@@ -18,12 +18,30 @@ export async function status(device) {
   return (await clientFor(device)).status();
 }
 
+/** Plays a file into the browser's recorder, as a microphone would. */
+async function record(file) {
+  const context = new AudioContext();
+  const source = new AudioBufferSourceNode(context, { buffer: await context.decodeAudioData(await file.arrayBuffer()) });
+  const recorder = new MediaRecorder(source.connect(context.createMediaStreamDestination()).stream, { mimeType: "audio/webm" });
+  recorder.start();
+  source.start(context.currentTime + 0.5);
+  source.onended = () => setTimeout(() => recorder.stop(), 500);
+  const { data } = await new Promise((resolve) => (recorder.ondataavailable = resolve));
+  await context.close();
+  return new File([data], "note.webm", { type: data.type });
+}
+
 /** Makes a call of cases_test.go through the official SDK, and returns its outcome. */
 export async function play(call) {
   let text = "";
   try {
     const client = await clientFor(call);
     const sdk = new OpenAI({ apiKey: "unused", fetch: client.fetch, maxRetries: 0, dangerouslyAllowBrowser: true });
+    if (call.recording) {
+      const note = new File([Uint8Array.from(atob(call.recording), (c) => c.charCodeAt(0))], "note.m4a");
+      const file = call.then === "record" ? await record(note) : note;
+      return { whole: true, text: (await sdk.audio.transcriptions.create({ model: "any", file, language: "en" })).text };
+    }
     if (call.responses) return { whole: true, text: (await sdk.responses.create({ model: "any", input: [{ role: "user", content: [call.part] }] })).output_text };
     const content = call.part ? [call.part] : call.image ? [{ type: "text", text: call.text }, { type: "image_url", image_url: { url: call.image } }] : call.text;
     const request = { model: "any", messages: [{ role: "user", content }], stream: call.stream };

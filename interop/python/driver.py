@@ -1,6 +1,7 @@
 """Makes the calls of cases_test.go through the official SDK. Its argument is "sync" or "async"."""
 
 import asyncio
+import base64
 import functools
 import json
 import os
@@ -62,6 +63,14 @@ async def ask_async(client, call, request, outcome):
     return answer
 
 
+def ask_other_api(client, call, request):
+    sdk = openai.OpenAI(api_key="unused", http_client=client.http_client(), max_retries=0)
+    if call["responses"]:
+        return sdk.responses.create(model="any", input=request["messages"]).output_text
+    file = ("note.m4a", base64.b64decode(call["recording"]))
+    return sdk.audio.transcriptions.create(model="any", file=file, language="en").text
+
+
 def play(call):
     outcome = {"text": ""}
     content = [call["part"]] if call["part"] else call["text"]
@@ -75,9 +84,8 @@ def play(call):
     }
     try:
         client = open_client(call["config"], call["state"])
-        if call["responses"]:
-            sdk = openai.OpenAI(api_key="unused", http_client=client.http_client(), max_retries=0)
-            return {"whole": True, "text": sdk.responses.create(model="any", input=request["messages"]).output_text}
+        if call["responses"] or call["recording"]:
+            return {"whole": True, "text": ask_other_api(client, call, request)}
         args = client, call, request, outcome
         answer = asyncio.run(ask_async(*args)) if sys.argv[1] == "async" else ask(*args)
     except (openai.APIError, blindlot.Error) as e:

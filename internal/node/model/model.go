@@ -24,6 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/transcription"
 )
 
 // An Engine puts questions to a model server.
@@ -176,8 +177,10 @@ func (e *Engine) answer(ctx context.Context, q *node.Question, a node.Answer) er
 		j, err = e.chatJob(ctx, q, a)
 	case "POST " + chat.EmbeddingsPath:
 		j, err = e.embeddingsJob(q, a)
+	case "POST " + transcription.Path:
+		j, err = e.transcriptionJob(q, a)
 	default:
-		return problem.New(problem.NotFound, "this node serves /v1/ask, %s and %s", chat.Path, chat.EmbeddingsPath)
+		return problem.New(problem.NotFound, "this node serves /v1/ask, %s, %s and %s", chat.Path, chat.EmbeddingsPath, transcription.Path)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -28,10 +28,7 @@ func (d dialect) soundOf(r *chat.Request) (total float64, _ error) {
 			if part.InputAudio == nil {
 				continue
 			}
-			least, most := mp3Seconds(part.InputAudio.Data)
-			if part.InputAudio.Format == "wav" {
-				least, most = wavSeconds(part.InputAudio.Data)
-			}
+			least, most := secondsOf(part.InputAudio.Data, part.InputAudio.Format)
 			if total += most; total > maxSoundSeconds {
 				return 0, fmt.Errorf("messages[%d]: a question's recordings may last %d minutes in all", i, maxSoundSeconds/60)
 			}
@@ -41,6 +38,13 @@ func (d dialect) soundOf(r *chat.Request) (total float64, _ error) {
 		}
 	}
 	return total, nil
+}
+
+func secondsOf(file []byte, format string) (least, most float64) {
+	if format == "wav" {
+		return wavSeconds(file)
+	}
+	return mp3Seconds(file)
 }
 
 // wavSeconds returns the least and the most that a decoder may make of a WAV, whose header can give its length in ways that disagree.

@@ -53,7 +53,7 @@ type tester struct {
 	failed          instant
 }
 
-// start checks that the server does all that its release says: it answers chats of any length that fits its context, or else it embeds.
+// start checks that the server does all that its release says: it answers chats of any length that fits its context, or else it embeds or transcribes.
 // It must answer fast enough and rightly, and keep no cache of prompts. Whether a model that chats also embeds or reads photos is found by asking.
 func (t *tester) start(ctx context.Context, s *server, model listedModel, release *launch.Model) error {
 	config := release.Test
@@ -65,6 +65,11 @@ func (t *tester) start(ctx context.Context, s *server, model listedModel, releas
 		err = t.askCold(ctx, textMedium)
 	}
 	switch {
+	case release.OnlyTranscribes:
+		if err := t.askSpeech(ctx); err != nil {
+			return fmt.Errorf("fails a recording to transcribe: %w", err)
+		}
+		t.serves[speechMedium] = true
 	case !release.Chats() || errors.Is(err, errEncoder):
 		if err := t.askVector(ctx); err != nil {
 			return fmt.Errorf("fails a text to embed: %w", err)
@@ -103,6 +108,9 @@ func (t *tester) askCold(ctx context.Context, in medium) (err error) {
 
 // ask puts the test question in the given shape. For a medium that the model has never served, it takes one that the model has.
 func (t *tester) ask(ctx context.Context, like shape) error {
+	if t.serves[speechMedium] {
+		return t.askSpeech(ctx)
+	}
 	if !t.serves[like.medium] {
 		like.medium = textMedium
 	}

@@ -31,6 +31,7 @@ const (
 	textMedium medium = iota
 	photoMedium
 	vectorMedium
+	speechMedium
 	media // how many there are
 )
 

@@ -87,6 +87,9 @@ type Answer struct {
 	Details
 }
 
+// A CleanerKey holds, in a context, the proxy's func(*Question) that cleans a kind of request which only the proxy serves.
+type CleanerKey struct{}
+
 // clean returns a question as it is sealed, with all that could identify its sender taken out.
 func (q Question) clean() (call.Question, error) {
 	if len(q.Body) > MaxQuestion {

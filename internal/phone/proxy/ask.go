@@ -25,6 +25,10 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	if err == nil && losesLaterRounds(r.Header, body) {
 		err = errOldRunTools
 	}
+	ctx := r.Context()
+	if err == nil && isTranscription(r) {
+		ctx, err = withTranscription(ctx, r.Header, body)
+	}
 	mayStream := !crossesHTTP10(r)
 	out := newEvents(w, func() bool { return mayStream && wantsStream(body) })
 	defer out.stop()
@@ -37,7 +41,7 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	takeTurn(r, body)
-	ctx, delivery := client.WithDelivery(client.Attended(r.Context()))
+	ctx, delivery := client.WithDelivery(client.Attended(ctx))
 	defer watchDelivery(r, delivery)
 	question := r.Clone(ctx)
 	// The client sends no header on. These two would have it unzip the body again, and answer an SDK in the proxy's place.

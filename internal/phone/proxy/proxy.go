@@ -60,7 +60,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.Account.offer(apiKey(r))
 	folder, last := path.Split(path.Clean("/" + r.URL.Path))
 	switch route := openai.RouteOf(r); {
-	case route != openai.NoRoute:
+	case route != openai.NoRoute, isTranscription(r):
 		p.ask(w, r)
 	case r.Method == http.MethodPost && last == "prepare":
 		p.client.Prepare()
@@ -68,7 +68,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodGet && path.Base(folder) == "receipts":
 		p.receipts.serve(w, last)
 	default:
-		writeError(w, http.StatusNotFound, "not-found", "The proxy serves "+openai.Routes+", besides POST /v1/prepare and GET /v1/receipts/ID.")
+		writeError(w, http.StatusNotFound, "not-found", "The proxy serves "+openai.Routes+", besides POST /v1/audio/transcriptions, POST /v1/prepare and GET /v1/receipts/ID.")
 	}
 }
 

@@ -84,6 +84,10 @@ func (m *Model) check() (Checked, error) {
 	if m.Home != "" && !m.lists(m.Home) {
 		return Checked{}, errors.New(`"model.home" must be the absolute path of a folder that "model.files" covers`)
 	}
+	caches := len(given["--enable-prefix-caching"]) > 0 || len(given["--no-enable-prefix-caching"]) == 0
+	if m.OnlyTranscribes && (c.Kind != VLLM || caches) { // No salt reaches a transcription.
+		return Checked{}, errors.New(`"model.only_transcribes" needs vLLM, with --no-enable-prefix-caching alone`)
+	}
 	if c.Kind == LlamaCPP {
 		// With no model, llama.cpp becomes a router, which starts other servers with options of its own.
 		if len(given["--model"]) == 0 {
@@ -96,7 +100,6 @@ func (m *Model) check() (Checked, error) {
 		return c, m.listsAll(llamaFiles(given))
 	}
 	// The node can check that vLLM keeps chats apart only if it says what it has reused.
-	caches := len(given["--enable-prefix-caching"]) > 0 || len(given["--no-enable-prefix-caching"]) == 0
 	if caches && len(given["--enable-prompt-tokens-details"]) == 0 {
 		return Checked{}, fmt.Errorf(`"model.args" must give %v --enable-prompt-tokens-details, or turn its cache off with --no-enable-prefix-caching alone`, c.Kind)
 	}

@@ -40,6 +40,16 @@ func TestKnownServersWithSafeOptionsPass(t *testing.T) {
 	}
 }
 
+func TestOnlyAVLLMWithNoCacheTranscribes(t *testing.T) {
+	for args, passes := range map[string]bool{soundVLLM: true, soundVLLM + " --enable-prefix-caching --enable-prompt-tokens-details": false, soundLlama: false} {
+		model := modelWith(args)
+		model.OnlyTranscribes = true
+		if _, err := model.Check(); (err == nil) != passes {
+			t.Errorf("%s: got %v", args, err)
+		}
+	}
+}
+
 func TestARefusalSaysWhatToChange(t *testing.T) {
 	without := func(args, option string) string { return strings.Replace(args, option, "", 1) }
 	listing := func(listed, weights string) *Model {

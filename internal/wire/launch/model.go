@@ -31,6 +31,8 @@ type Model struct {
 	GPU bool `json:"gpu,omitempty"`
 	// OnlyEmbeds says that the model makes vectors, and answers no chats. See [Model.Chats].
 	OnlyEmbeds bool `json:"only_embeds,omitempty"`
+	// OnlyTranscribes says that the model turns speech into text, and answers no chats. It needs vLLM, with its prompt cache off.
+	OnlyTranscribes bool `json:"only_transcribes,omitempty"`
 	// MaxTokens bounds an answer, whatever its question asks for. See TokenLimit for the default.
 	MaxTokens uint32 `json:"max_tokens,omitempty"`
 	// Stall is how long an answer may make no progress before it fails. The default is two minutes.
@@ -136,7 +138,7 @@ func (m *Model) Option(names ...string) (value string) {
 
 // Chats reports whether the release means its model to answer chats. vLLM's own options for a model that only embeds count as OnlyEmbeds.
 func (m *Model) Chats() bool {
-	return !m.OnlyEmbeds && m.Option("--runner") != "pooling" && m.Option("--convert") != "embed"
+	return !m.OnlyEmbeds && !m.OnlyTranscribes && m.Option("--runner") != "pooling" && m.Option("--convert") != "embed"
 }
 
 // ModelOf returns the model that a node's configuration names, or nil. What else a configuration may be is the node's affair.
