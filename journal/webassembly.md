@@ -36,7 +36,8 @@ Deleting the finalizer would let a dropped answer keep its node. It now watches 
 
 ## Size and time
 
-Leaving out Go's HTTP/2, which neither transport uses, took the download from 3.48 to 3.37 MB with Brotli. The unused QUIC client is still linked.
+Leaving out Go's HTTP/2, which neither transport uses, took the download from 3.48 to 3.37 MB with Brotli. QUIC, which neither can use, was a tenth of the rest. A constant in the two branches that reach it took the file from 19.85 to 17.96 MB, and from 4.90 to 4.50 MB with gzip.
+Guarding the one call that makes the transport had gained nothing, since a field of its type keeps all its methods.
 
 The aim was that Chromium add under 40 ms to a question of 3 KB. **The first version missed that.** On a quiet machine it added 45, 39 and 51 ms. An earlier commit, run alternately, added 38 and 36 ms, and 339 in a run that held only the first question.
 The mistake was a time limit of 4 s, which the browser's start used up, so each median is of at most twelve questions of a new worker. With 80 questions a run, at a load average of 75 to 125, it added 64 to 76 ms to Go's 14.

@@ -247,7 +247,7 @@ func (t *Transport) choose(to target, r *request) route {
 	defer t.mu.Unlock()
 	tcp := t.idleTCP(to.addr)
 	quic := t.newest(to.addr, isQUIC)
-	mayQUIC := (r.options.Urgent || r.options.QUIC) && to.proxy == nil && !t.config.TCPOnly
+	mayQUIC := hasUDP && (r.options.Urgent || r.options.QUIC) && to.proxy == nil && !t.config.TCPOnly
 	quicIsSooner := tcp == nil || r.options.Urgent && r.ContentLength > tcpFlight && (quic != nil || t.ticketFor(to.host) >= 0)
 	switch {
 	case mayQUIC && quicIsSooner && quic != nil:

@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,8 @@ type Transport struct {
 	network int       // how often the network has changed
 	closed  bool
 }
+
+const hasUDP = runtime.GOOS != "js" // As a constant, it lets the linker leave QUIC out of the WebAssembly.
 
 var dialer = net.Dialer{Timeout: connectTime, KeepAlive: -1}
 
@@ -189,7 +192,7 @@ func (t *Transport) carry(r *request) (*http.Response, error) {
 func (t *Transport) follow(route route, to target, r *request) (*http.Response, error) {
 	c := route.conn
 	r.handshakes.Store(!route.kept)
-	if c.quic != nil {
+	if hasUDP && c.quic != nil {
 		defer c.leave()
 		return t.overQUIC(route, to, r)
 	}
