@@ -339,10 +339,11 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 		m.wantView, m.expiredAt = true, cmp.Or(m.expiredAt, now)
 	}
 	left := min(maxTokens-m.tokens, m.call.MaxAttempts-m.attempts)
-	// A shard that has stopped or had a break is answered by a new key. The last token and attempt wait for that while there is time.
+	// A shard that has stopped or had a break is answered by a new key. The last two tokens wait for that while
+	// there is time, one for each key, since a break beside a stopped shard brings two. So does the last attempt.
 	// A gateway that says "expired" has seen the new key, so the question's view soon will.
 	keyIsDue := fault.Cause == Shard || fault.Expired && now.Sub(m.expiredAt) < 2*timing.ViewLag
-	awaitsKey := left == 1 && keyIsDue && !fault.Superseded && m.limit().Sub(now) > admitBy
+	awaitsKey := (left == 1 || left > 1 && m.tokens == maxTokens-2) && keyIsDue && !fault.Superseded && m.limit().Sub(now) > admitBy
 	if !m.seat.sealed || m.seat.held || awaitsKey || fault.Cause == Shard && left == 0 {
 		misses := m.seat.misses
 		if m.failPath(now, f, r, fault); !m.seat.held && now.Sub(m.backOff.progress) < timing.NewTokenKey {

@@ -6,13 +6,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/deploy/topology"
-	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/testkit/world"
@@ -35,9 +33,6 @@ type crowd struct {
 	// waiting has when each phone asked that has no answer yet.
 	waiting map[*fleet.Phone]time.Time
 	stop    func()
-	// twoKeys says that a question may outlive two token keys. It can then use up its four tokens, and its user asks once more.
-	// That is an open bug, and ranOut says whether it has shown.
-	twoKeys, ranOut atomic.Bool
 }
 
 func newCrowd(f *fleet.Fleet) *crowd { return newCrowdOf(f, "") }
@@ -47,8 +42,7 @@ func newCrowdOf(f *fleet.Fleet, model string) *crowd {
 	var asking sync.WaitGroup
 	c := &crowd{f: f, waiting: map[*fleet.Phone]time.Time{}, stop: func() { cancel(); asking.Wait() }}
 	for range 6 {
-		var attempts atomic.Int64
-		phone := f.NewPhone(fleet.PhoneOptions{Watcher: &client.Watcher{Seal: func(_ context.Context, s client.Seal) { attempts.Store(int64(s.Attempt)) }}})
+		phone := f.NewPhone(fleet.PhoneOptions{})
 		_, err := phone.AskNew(model)
 		f.Must(err)
 		asking.Go(func() {
@@ -59,10 +53,6 @@ func newCrowdOf(f *fleet.Fleet, model string) *crowd {
 				c.mu.Unlock()
 				answer, err := phone.AskNew(model)
 				single := err == nil && answer.Attempts == 1
-				if c.twoKeys.Load() && attempts.Load() == 4 && err != nil && strings.HasPrefix(err.Error(), "unavailable: token-expired") {
-					c.ranOut.Store(true)
-					_, err = phone.AskNew(model)
-				}
 				if err != nil {
 					f.T.Errorf("%s, from %s for %v: %v", phone.Name, began.Format(time.TimeOnly), time.Since(began), err)
 				}

@@ -7,7 +7,6 @@ import (
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
-	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // issuerVisit is what a phone with no reserve pays for its first question under a new key, however late it asks: two pauses of up to 2 s, and the trips.
@@ -42,7 +41,6 @@ func TestAShardThatIsCutFromTheLogAsTheKeyChangesCostsTwentySeconds(t *testing.T
 		}
 		users.wantWellWithin(0)
 		wantKeys(f, 1, 0)
-		users.twoKeys.Store(true)
 		users.excuseVisits(issuerVisit)
 		each(replicasOf(f, "1"), (*fleet.Machine).Kill, (*fleet.Machine).Start)
 		users.wantWellWithin(20 * time.Second)
@@ -50,28 +48,27 @@ func TestAShardThatIsCutFromTheLogAsTheKeyChangesCostsTwentySeconds(t *testing.T
 	})
 }
 
-// breakBesideAStop has one shard's break put a key in use just as another has lost power for good. It reports whether a question ran out of tokens.
-func breakBesideAStop(t *testing.T) (ranOut bool) {
+// One shard's break puts a key in use just as another has lost power for good, so a question may need a token under each of three keys.
+func TestAQuestionKeepsATokenForEachOfTwoNewKeys(t *testing.T) {
 	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
 		users := newCrowd(f)
 		defer users.stop()
-		users.twoKeys.Store(true)
 		users.excuseVisits(issuerVisit)
 		each(f.Machines(mtls.Ledger), (*fleet.Machine).PowerOff)
 		each(replicasOf(f, "1"), (*fleet.Machine).Start)
 		users.wantWellWithin(20 * time.Second)
-		ranOut = users.ranOut.Load()
 	})
-	return ranOut
 }
 
-// It shows in about every second story. Each story must still be over in 20 s, with the question asked again.
-func TestKnownIssueAQuestionRunsOutOfTokensAcrossTwoKeys(t *testing.T) {
-	shown := false
-	for story := 0; story < 30 && !shown; story++ {
-		shown = breakBesideAStop(t)
-	}
-	known.Issue(t, shown, "a question used its fourth token under a key that was then replaced too")
+func TestABreakBesideAPausedIssuerCostsTenSeconds(t *testing.T) {
+	fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
+		users := newCrowd(f)
+		defer users.stop()
+		defer f.Machines(mtls.Issuer)[0].Pause()()
+		each(f.Machines(mtls.Ledger), (*fleet.Machine).Wipe, (*fleet.Machine).Start)
+		users.wantWellWithin(10 * time.Second)
+		wantKeys(f, 2, 1)
+	})
 }
 
 func TestABreakBesideALostLeaderCostsTenSeconds(t *testing.T) {
