@@ -112,7 +112,7 @@ func outerFault(resp *http.Response, p *problem.Error) question.Fault {
 		return fault(question.OldView, Unavailable, p)
 	default:
 		f := PathFault(veiled{fmt.Sprintf("a server answered with status %d", resp.StatusCode), p})
-		f.Outage = p.Code == problem.Unavailable
+		f.Outage, f.Expired = p.Code == problem.Unavailable, p.Code == problem.StaleKey
 		return f
 	}
 }

@@ -176,6 +176,11 @@ func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	switch {
 	case fault.Reset && m.countReset(now, f, r):
 		m.giveUp()
+	case r.need == Issuer && fault.Expired && m.backOff.standing == turnedAway:
+		m.giveUp()
+	case r.need == Issuer && fault.Expired:
+		// Either this issuer or the phone has missed a new key. One other issuer has a brief say, and then a view must.
+		m.backOff.standing = turnedAway
 	case replaced && (fault.RetryAfter < finalWait || m.backOff.standing == unjudged || m.requests.acknowledged()):
 		m.backOff.standing = m.backOff.standing.after(fault)
 	default:

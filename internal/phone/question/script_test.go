@@ -95,6 +95,9 @@ func newWorld(a args) *world {
 	if a.has("prepare") {
 		call.Goal = Prepare
 	}
+	if a.has("issue") {
+		call.Goal = Issue
+	}
 	if d := a.duration("deadline"); d > 0 {
 		call.Deadline = w.now.Add(d)
 	}
@@ -123,7 +126,7 @@ func faultOf(a args) Fault {
 	return Fault{
 		Cause: cause, Err: errors.New(a[0]), Lasting: cause == Offline || cause == Untrusted || cause == OldView,
 		RetryAfter: a.duration("retry-after"), Reset: a.has("reset"), Spent: a.has("spent"), Replaced: a.has("replaced"), ByTCP: a.has("by-tcp"), Bundle: []byte("new"),
-		Starting: a.has("starting"),
+		Starting: a.has("starting"), Expired: a.has("expired"),
 	}
 }
 
