@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -12,12 +13,14 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -341,4 +344,60 @@ func TestRetryAfterIsObeyedWhoeverSendsIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Relays that have no room may drop what they cannot even refuse.
+func TestSilenceAfterARefusalIsNotTakenForALossOfSignal(t *testing.T) {
+	for name, c := range map[string]struct {
+		then transportFunc
+		want blindlot.Code
+	}{
+		"connections time out": {func(*http.Request) (*http.Response, error) { return nil, os.ErrDeadlineExceeded }, blindlot.Busy},
+		"nothing comes back":   {hang, blindlot.Busy},
+		"the signal is lost":   {func(*http.Request) (*http.Response, error) { return nil, errNoRoute }, blindlot.Offline},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				var refused atomic.Bool
+				f.Intercept = func(req *http.Request) (*http.Response, error) {
+					if !refused.Swap(true) {
+						return overloaded(1), nil
+					}
+					return c.then(req)
+				}
+				if p.fail("question", c.want); len(p.draws) > 0 {
+					t.Errorf("it made %d draws", len(p.draws))
+				}
+			})
+		})
+	}
+}
+
+func TestAFullRelayThatRefusesAnEarlyCopyGetsNoMoreOfThem(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		preparedOverLink(p, f)
+		var early, others atomic.Int32
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.Header.Get(refusal.PriorityField) == refusal.Early.String() {
+				early.Add(1)
+				return overloaded(longWait), nil
+			}
+			others.Add(1)
+			return nil, sleep.For(req.Context(), 3*linkTrip)
+		})
+		p.answer("prepared")
+		if early.Load() != 1 || others.Load() != 1 {
+			t.Errorf("it sent %d early copies and %d other requests", early.Load(), others.Load())
+		}
+		p.NetworkChanged() // It forgets the slow trips, which would also have kept it from copying.
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.Header.Get(refusal.PriorityField) == refusal.Early.String() {
+				early.Add(1)
+			}
+			return nil, sleep.For(req.Context(), 3*linkTrip)
+		})
+		if p.answer("the next"); early.Load() != 1 || !p.state().Overloaded.IsZero() {
+			t.Errorf("it sent %d early copies, and met overload at %v", early.Load(), p.state().Overloaded)
+		}
+	})
 }

@@ -121,11 +121,17 @@ func askBesideAKeptConnection(p *phone, wait time.Duration, others error) (time.
 }
 
 func TestAKeptConnectionDoesNotHideThatThePhoneHasNoRoute(t *testing.T) {
-	simulateChats(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
-		if took, err := askBesideAKeptConnection(p, time.Minute, errNoRoute); blindlot.CodeOf(err) != blindlot.Offline || took > 3500*time.Millisecond {
-			t.Errorf("after %v: %v", took, err)
-		}
-	})
+	// The interface is down or has lost its address, the router is gone, or the system keeps the app off the network.
+	for _, errno := range []syscall.Errno{syscall.ENETUNREACH, syscall.ENETDOWN, syscall.EADDRNOTAVAIL, syscall.EHOSTUNREACH, syscall.EPERM, syscall.EACCES} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			simulateChats(t, 20, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+				took, err := askBesideAKeptConnection(p, time.Minute, &net.OpError{Op: "dial", Err: errno})
+				if blindlot.CodeOf(err) != blindlot.Offline || took > 3500*time.Millisecond {
+					t.Errorf("after %v: %v", took, err)
+				}
+			})
+		})
+	}
 }
 
 func TestAPausedRelayIsAwaitedWhileOthersRefuse(t *testing.T) {
