@@ -12,9 +12,10 @@ const (
 	// A seat is left after this many refusals in a row, each through another relay: one gateway may be cut off from
 	// a healthy seat. One more is needed once the answer has started, since leaving wastes it.
 	deadStrikes = 2
-	// Gateways cannot tell a starved seat from a dead one. So one that has begun the answer, or whose fleet is full,
-	// must also have been out of reach for slowSeatWait, unless the manifest has it out.
+	// Only time tells a starved seat from a dead one. So where a wrong move would cost much, a listed seat must also have been
+	// out of reach for slowSeatWait: if it has written part of the answer, or the device has scarceRedraws or fewer.
 	slowSeatWait, slowSeatPoll = time.Second, 300 * time.Millisecond
+	scarceRedraws              = 2
 	// deadMoves is how many dead seats in a row a question leaves before it waits for the manifest to drop the rest.
 	deadMoves = 2
 	// maxSearch is through how many relays a question looks for an answer that a gateway says is not held.
@@ -227,7 +228,7 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		m.waitForAnswer(now, f, fault)
 	case m.seat.strikes < needed && !f.View.Bars:
 		m.backOff.count(now, fault)
-	case (m.seat.held || f.Strained || f.Crowded) && !f.View.Bars && now.Sub(m.seat.struck) < slowSeatWait:
+	case (m.seat.running || 0 < f.Redraws && f.Redraws <= scarceRedraws) && !f.View.Bars && now.Sub(m.seat.struck) < slowSeatWait:
 		m.backOff.count(now, fault)
 		m.backOff.until = now.Add(m.jitter(slowSeatPoll))
 	case m.amongTheDead(now):
@@ -452,7 +453,7 @@ func (m *Machine) lose(fault Fault, newSecret bool) {
 	}
 	m.drop(func(r *request) bool { return r.need == Message })
 	m.queue = append(m.queue, Restart{NewSecret: newSecret})
-	m.seat.held = false
+	m.seat.held, m.seat.running = false, false
 	m.seat.strikes = 0
 	// The node forgets a part once its question has run.
 	m.seat.part.stored = m.seat.part.stored && fault.Cause == NotHeld

@@ -81,7 +81,8 @@ type seat struct {
 	doubled  time.Time
 	replaced bool // that has just happened to a message
 	// held says that a chunk of the answer has come. Messages then carry no envelope and need no view.
-	held bool
+	held    bool
+	running bool // content of the answer has come too
 
 	part    partState
 	history historyState

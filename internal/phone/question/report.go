@@ -265,7 +265,7 @@ func (m *Machine) Chunk(now time.Time, id ID, delivered bool) {
 
 // Running reports content of the answer, which shows that the node has the whole question.
 func (m *Machine) Running() {
-	m.seat.part.stored, m.seat.history.owed = m.seat.part.used, 0
+	m.seat.running, m.seat.part.stored, m.seat.history.owed = true, m.seat.part.used, 0
 	m.drop(func(r *request) bool { return r.need == Part })
 }
 

@@ -202,6 +202,8 @@ func (w *world) reportRequest(verb string, a args) {
 		w.Chunk(w.now, a.id(), a.has("delivered"))
 	case "failed":
 		w.Failed(w.now, w.present(), a.id(), faultOf(a[1:]))
+	case "running":
+		w.Running()
 	case "answered":
 		w.Answered()
 	default:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -366,5 +367,25 @@ func TestLiveSeatsIsTheCountAtTheLastDraw(t *testing.T) {
 		p.prepare()
 		f.SetSeats(manifest.Out, p.state().Draws.Held.Seat)
 		want("moved", 18)
+	})
+}
+
+// A seat whose host is starved drops out of the gateways' reach again and again, each time for half a second.
+func TestASlowSeatLeavesADeviceRedrawsForADeadOne(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.answer("first")
+		for i := range 10 {
+			var slow atomic.Pointer[fabrictest.Request]
+			back := time.Now().Add(500 * time.Millisecond)
+			f.Gateway = func(r fabrictest.Request) error {
+				if slow.CompareAndSwap(nil, &r); r.Seat == slow.Load().Seat && time.Now().Before(back) {
+					return problem.SeatUnavailable
+				}
+				return nil
+			}
+			within(t, time.Second, func() { p.answer(fmt.Sprint("question ", i)) })
+			time.Sleep(time.Second)
+		}
+		p.wantRedraws(2)
 	})
 }
