@@ -27,7 +27,7 @@ func TestARequestsPriorityRisesWithWhatItsRefusalWouldCost(t *testing.T) {
 		"a resume": {func(w *world) {
 			w.Seated(Seating{})
 			w.seat.held = true
-		}, []priorities{{refusal.Begun, refusal.Spare}, begun}},
+		}, []priorities{begun, begun}},
 	} {
 		w := newWorld(nil)
 		c.begin(w)
@@ -37,6 +37,20 @@ func TestARequestsPriorityRisesWithWhatItsRefusalWouldCost(t *testing.T) {
 				t.Errorf("%s, request %d: %v, want %v", name, i+1, got, want)
 			}
 			w.Failed(w.now, w.present(), s.ID, Fault{Cause: Overloaded, Err: ErrSilent, RetryAfter: time.Second})
+		}
+	}
+}
+
+func TestALateCopyHasItsQuestionsPriority(t *testing.T) {
+	for want, begin := range map[refusal.Priority]func(*world){
+		refusal.New:   func(*world) {},
+		refusal.Begun: func(w *world) { w.Seated(Seating{Later: true}) },
+	} {
+		w := newWorld(nil)
+		begin(w)
+		w.nextSend(t)
+		if early, late := w.nextSend(t), w.nextSend(t); early.Priority != refusal.Early || late.Priority != want || late.ViewPriority != want {
+			t.Errorf("want %v, and the copies were %+v and %+v", want, early, late)
 		}
 	}
 }
