@@ -230,7 +230,10 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		m.backOff.count(now, fault)
 	case (m.seat.running || 0 < f.Redraws && f.Redraws <= scarceRedraws) && !f.View.Bars && now.Sub(m.seat.struck) < slowSeatWait:
 		m.backOff.count(now, fault)
-		m.backOff.until = now.Add(m.jitter(slowSeatPoll))
+		if m.seat.held {
+			f.Waiting = 0 // Other questions must not keep a reader from its node.
+		}
+		m.sleep(now, f, m.jitter(slowSeatPoll))
 	case m.amongTheDead(now):
 		m.seat.misses++ // The whole pool may be dead.
 		m.leave(1)
