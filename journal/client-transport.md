@@ -36,3 +36,5 @@ A race now asks its first server on the caller's goroutine. A timer starts the l
   The watchdog stops its timer and makes a new one.
 
 [phone.md](phone.md) has the result of all this together. The parts were not timed apart, since each is smaller than the machine's noise.
+
+Once QUIC carried nearly every question, TCP [went back to `net/http`](one-owner-of-repeats.md#one-owner).

@@ -123,4 +123,4 @@ That answer must have needed only one token. The two stories that had raised the
 **Two keys in one question.** `42fc31ba` had also dropped three stories, without a word. Two of them pass 16 of 16 runs, and are back. The third, a break beside a shard that stays stopped, failed 8 of 16:
 a question spends three tokens under the first key, and its fourth under the second, on the stopped shard. The third key then finds it with none left. The story of a shard that is cut from the log met the same 14 times in 60 runs.
 This is open, and the third story is its expected failure. In both stories such a question is asked again, and must still be answered within the 20 s.
-Spending only two tokens under the first key would keep one for each later key, and double the share of questions that wait for a stopped shard. That was not tried.
+Spending only two tokens under the first key would keep one for each later key, and double the share of questions that wait for a stopped shard. That [has since been done](one-owner-of-repeats.md#known-bugs).

@@ -14,19 +14,18 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | Script `browser-loses-two-relays` | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
-| A slow downlink loses its answer | None. `held.AnAnswerIsKeptWhileItsPhoneIsStillFetchingIt` shows what is mended | [The rest of a fix](full-memories.md) |
+| A slow downlink loses its answer | None. `held.AnAnswerIsKeptWhileItsPhoneIsStillFetchingIt` shows what is mended | [The rest of a fix](full-memories.md), and [an attempt](one-owner-of-repeats.md#known-bugs) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
-| Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md) |
-| Two keys in one question | `scenario.AQuestionRunsOutOfTokensAcrossTwoKeys`, in `controller` | [Not tried](lives-in-the-log.md) |
-| Waits of over 10 s after a break | **None.** Six calls showed it in soaks | [Not tried, and one not traced](promise-check.md) |
+| Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md), and [an attempt](one-owner-of-repeats.md#known-bugs) |
+| Waits of over 10 s after a break | **None.** Six calls showed it in soaks | [A likely fix, which no story confirms](one-owner-of-repeats.md#known-bugs) |
 | A planned stop loses tokens under way | `ledger.APlannedStopLosesTheTokensThatAreUnderWay` | [Not built](lives-in-the-log.md#tests-that-were-replaced) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases), and [a fix that costs too much](senders-seats.md#the-retry-of-a-dropped-answer) |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Attempt](gateway-loops.md#leaks) |
 | An upload to a dead seat | Script `upload-shows-a-dead-seat`. The bias is near its limit for chance, so a run can miss it | [Attempts](gateway-loops.md#leaks) |
 | A lost zone strands senders | `scenario.ALostZoneStrandsTheSendersOfASharedClient` | [Proof](senders-seats.md#a-zone-is-lost-under-a-shared-client) |
-| An overdraft meets a dead seat | `simulation.AChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed` | [The simulation](phone-simulation.md) |
-| A kept connection hides that a phone is offline | None. `scenario.APausedRelayIsAwaitedWhileOthersRefuse` is an ordinary test of the case that looks the same | [The rest of a fix](stranded-phones.md#an-offline-phone) |
+| An overdraft meets a dead seat | `simulation.AChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed` | [The simulation](phone-simulation.md), and [a proof for the draw](one-owner-of-repeats.md#known-bugs) |
+| A kept connection hides that a phone is offline | None. `scenario.APausedRelayIsAwaitedWhileOthersRefuse` is an ordinary test of the case that looks the same | [Proof](one-owner-of-repeats.md#known-bugs) |
 | The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [Attempt, and a proof for the first redraw](stranded-phones.md#the-instant-of-a-pools-death) |
 | A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open), and [an attempt](stranded-phones.md#a-cold-start) |
 | A nearly full relay | **None.** See below | [Not traced](relay-tail.md#one-core-in-a-surge) |
