@@ -34,7 +34,8 @@ const (
 
 	startTime = 100 * time.Millisecond
 	dialTime  = 2 * time.Second
-	redial    = 100 * time.Millisecond
+	// A link that had lasted for soundLink is dialled again at once, and any other after about redial.
+	soundLink, redial = time.Second, 100 * time.Millisecond
 )
 
 // A silent gateway is avoided after some 40 ms, and the requests that it has not
@@ -98,7 +99,10 @@ func (gs *gateways) connect(ctx context.Context, id *mtls.Identity) {
 		for i := range g.lanes {
 			lanes.Go(func() {
 				for ctx.Err() == nil {
-					gs.run(ctx, g, i, id, watcher)
+					began := time.Now()
+					if gs.run(ctx, g, i, id, watcher); time.Since(began) > soundLink {
+						continue
+					}
 					select {
 					case <-sleep.After(ctx, redial/2+rand.N(redial)):
 					case <-ctx.Done():
