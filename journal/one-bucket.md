@@ -1,0 +1,99 @@
+# One bucket, and a door for hellos
+
+## The problem
+
+At `3c689641` the p99 added wait was 27 ms at two thirds of capacity, and 4.8 s at 108%. At twice the capacity fewer questions were answered than at 130%, and some refusals took 18 s.
+Phones hedged after 65 ms, hellos shared a socket with admitted work, and a refusal postponed load without shedding it. Three guards took turns in 1,077 lines: a valve, a limit on handshakes, and a judge of severity.
+
+A first sketch had one bucket and final refusals. Its refusals were quick, but it kept only 82% and 72% of its capacity at two and three times the load, and had no fairness.
+
+## What shipped
+
+[The relay's page](../docs/protocol/relay.md#overload) has the rules. One load steers one bucket, and a priority only says how much of the bucket a caller must leave. `admit` has 779 lines, where the aim was 700.
+Fairness among sources and the shortage of nodes kept their rules, and are 242 of those. The loops also lost their 66 lines of reading ahead.
+
+## Booking or a final refusal
+
+These are the phone's real state machine against two relays, in the model of `admit/crowd_test.go`. `experiments/admission/policies.patch` has both losers.
+Each cell is the share of all questions that failed, and the p99 wait for admission in the trouble's last quarter.
+
+| Trouble | Always final | Booked up to 27 s | **Booked until a backlog has stood for 10 s** |
+|---|---|---|---|
+| A stall of 3 s | 22%; 0.4 s | 0; 5.1 s | 0; 5.1 s |
+| 3 times the capacity for 2 s | 21%; 0.15 s | 0; 5.7 s | 0; 5.7 s |
+| 6 times for 4 s | 62%; 0.17 s | 0; 22 s | 0; 22 s |
+| Twice for 10 s | 31%; 0.19 s | 0; 13 s | 0; 13 s |
+| 1.1 times for 40 s | 6%; 0.15 s | 0; 8.6 s | 8%; 0.15 s |
+| Twice for 40 s | 45%; 0.15 s | 24%, and 891 failed late; 25 s | 47%; 0.14 s |
+| 3 times for 40 s | 64%; 0.15 s | 50%, and 704 failed late; 24 s | 65%; 0.14 s |
+
+The mixture fails nobody in a burst, and gives a plateau short waits. Booking alone fails fewer on a plateau only because it works off 27 s of backlog afterwards.
+
+We first counted every second with a backlog toward the ten. A stall of 3 s then failed 126 questions, and a burst of 2 s failed 138, because their backlogs took over 10 s to drain. So a backlog stands only while it is not draining.
+
+## One relay core, step by step
+
+`experiments/tail/trace.py` played `peak.json` in steps of 20 s, with one relay on a core of its own, and all else on seven cores of a busy guest. Each row is one run, and adds to the row above.
+The figures are of each step's last 10 s: answers a second, and the p99 of warm text answers in ms. With one relay, today's phones make no second try.
+
+| Code | 1,400 a second | 2,400 to 2,600 | 3,600 to 3,900 | Refusals' p99 there |
+|---|---|---|---|---|
+| `3a5459eb`, before | 1,298; 10,282 | 665; 12,714 | 982; 453 | 22 s, and 295 ms |
+| One bucket that aims at 85% CPU. Neighbours took a quarter of the relay's core | 466; 10,062 | 646; 404 | 678; 231 | 226, and 181 ms |
+| A socket for hellos, and TCP held for 100 ms. The run outweighed its neighbours | 1,215; 5,779 | 939; 111 | 830; 105 | 91, and 124 ms |
+| Today's phones, 96% CPU, and every TCP handshake made in a burst | 1,446; 2,291 at 1,500 | 870; 344 | 1,292; 324 | 236, and 418 ms |
+| 90% CPU, and TCP handshakes rationed only at three times a full load | 1,387; 1,516 | 540; 12,607 | 846; 149 | 11 s, and 118 ms |
+| **TCP handshakes always rationed, one brief wait for a question, and a later haste** | 1,347; 2,351 | 1,066; 167 | 1,029; 204 | 119, and 138 ms |
+
+The neighbours changed between the second and third rows, so we cannot say what the second socket gained by itself. At 1,400 the relay is about full, and those waits are booked ones.
+In the third row a refused hello cost about 20 µs by `perf`, and TCP handshakes that phones then left cost 8% of the core.
+
+## On 32 quiet cores
+
+One run each, on a guest of AMD EPYC, before the last change to the haste.
+
+| Run | Result | Aim |
+|---|---|---|
+| `knee.json` at `one_machine`, on 8 shared cores: goodput at 4,800 and 7,200 a second, of a most of about 2,450 | 0.83 and 0.84 | **0.9** and 0.8 |
+| Its p99 of answers; of chunks; of refusals, in ms | 215 and 322; 93 and 109; 139 and 210 | **150**; **100**; 1,000 |
+| One relay core, which answers about 1,100 there: answers a second at 3,400 and 5,100 | 782 and 736 | |
+| Its p99 of answers; of chunks; of refusals, in ms | 80 to 293; 34 to 38; 57 to 80 | 150; 100; 1,000 |
+| `cuts.py peak:5000:200:30`: warm p99 | 138 ms, and none of 141,611 failed. It was 2 to 4 s | 150 |
+| `cuts.py mobile:4000:200:30`: the first row's warm p99 | 227 ms, and 1 of 114,742 failed. It was 4 to 14 s | 1,000, and then **150** |
+| 4,000 a second with the fabric on 20 cores, while the host stole a tenth | 162 to 252 ms in each 5 s | **50** |
+| 3,000 a second in a rollout, with 50,000 refetches in 40 s, 2,000 a second at first. The host stole 9% | 26 to 101 ms in each 10 s. Nothing failed, and no refetch either | 150 |
+
+Aims in bold are missed. The cut rollout did not finish in its 40 s, which says nothing of the waits.
+
+**What limits the goodput.** A refused question is about 2.7 hellos: its `Prepare`, and a try at each of two relays. At three times the capacity that is over five refusals for each answer, at 20 to 37 µs each, beside 700 to 1,100 µs for an answer at the relay.
+An admitted question also costs more than before the overload, since its `Prepare` was refused. We kept the second try, because one lying or limping relay could otherwise end a question.
+
+**What limits the wait.** Where all roles share full cores, each of a question's dozen hops waits for one. On three cores, a relay's lag of 10 ms gave a flat goodput of 840 to 950 a second, at a p99 of 315 to 354 ms.
+A lower limit buys wait with goodput, and both already miss. At 4,000 a second on 20 cores the fabric takes 14.5 of them, about 35 threads wait for one, and next to nothing is refused. So that row needs less CPU an answer, and no admission can give it.
+
+## Wrong guesses
+
+- **That a burst can afford every TCP handshake.** Once hellos wait 150 ms, cold phones all dial TCP. With 2,200 such handshakes a second the loop went 400 ms without a turn, which sent more phones to TCP.
+- **That a booked question which is refused again may come back in 200 ms.** They then made up to six refusals for each question, and the relay did little else for 12 s.
+- **That the rate should fall for as long as the load is high.** After a burst it fell while the queue was already draining, and places were booked by that rate: a burst of 2 s meant waits of 24 s.
+- **That the load may be linear in the CPU near its aim.** At 89% busy it read 0.17, so the rate hurried past the capacity.
+- **That one limit on the lag would do.** One that is short enough for a plateau refuses a light load on any busy machine. So the short one applies only while most are refused anyway, and may cost only 30% of the rate.
+
+## Not built
+
+- **A core for hellos.** They have a socket, and at most half of a full loop. A thread of their own would add a hand-over to each admitted handshake, and a relay with one core has none to give.
+- **Waits in milliseconds.** Phones of `3c689641` take any other phrase as a reason to try TCP. A wait of 0 s asks today's phones for 200 ms, and those for a second.
+- **CPU in the fleet's simulation.** Simulated machines take no time to compute, so only waits at the gateways load a relay there. The model in `crowd_test.go` covers the rest.
+
+## Tests that changed
+
+| Was | Is |
+|---|---|
+| `valve_test.go` and `handshakes_test.go`, of mechanisms that are gone | `TestEachKindOfLoadLowersTheRateUntilItEnds`, `TestAPauseOrAShortQueueIsNoReasonToRefuse`, `TestALoadThatIsNotOfItsMakingLeavesALightOneAlone`, `TestTheRateReturnsSoonAfterALongStall`, and the crowd's tests |
+| `TestAShortQueueIsNoReasonToRefuse`, `TestAWaitThatEveryTurnOfTheProcessHasIsNoReasonToRefuse`, and the case "a machine that is always late" | Looser: a lag that stands at over 25 ms now lowers the rate, whatever its cause. `TestALagThatRefusingCannotCureCostsLittleOfTheRate` covers less than that |
+| `TestLoopsThatGoOnLagging…`, `TestLoopsThatFallBehindRefuse…` | `TestRefusalsBookPlacesForTenSecondsAndAreThenFinal`, `TestCopiesGiveWayFirstThenSpareCallsThenNewQuestions` |
+| `TestAServerShortOfCPU…`, `TestAServerThatCannotAcceptInTime…`, `TestOnlyAStandingShortageOfCPURefusesQUIC`, `TestAResumeOverTCPPassesWhenever…`, `TestAFloodKeepsOutNoResumeOverTCP` | `TestAStormOfTCPConnections…`, `TestAQuestionThatWasLetInIsNotJudgedAgain`, `TestARelayWhoseGatewaysAreFull…`, `TestALateResume…`, `TestAFloodOfNewQuestionsKeepsOutNoResume` |
+| `TestStallsAndShortBurstsCostNoAnswer`, with a burst of 8 s | That case is gone. With its drain it can stand for 10 s |
+| The crowd's capacity was all of the CPU | It is the 90% that a relay aims at, so loads and goodputs are a tenth lower in absolute terms. The limits are the same |
+| `TestKnownIssueQuestionsFromTheOnsetOfASurgeAreRefusedLate` | An ordinary test, with the same story and bound |
+| `loop/backlog_test.go`, `TestALoopHasCaughtUp…`, `quic.TestAServerWithABacklog…` | `TestAFloodOfHellosSharesNoQueueWithAnOpenConnection`, `TestHellosAndOpenConnectionsEachGetHalfOfAFullLoop` |
