@@ -133,6 +133,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [fresh-checkpoints](fresh-checkpoints.md): Who may say that nothing later exists
 - [replacement-ids](replacement-ids.md): A replacement has a random ID
 - [judged-once](judged-once.md): Judging a question once
+- [one-bucket](one-bucket.md): One bucket, and a door for hellos
 - [lost-data-that-stays](lost-data-that-stays.md): Why each remaining case of lost data stays
 
 ## Running a fleet

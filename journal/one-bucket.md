@@ -63,6 +63,7 @@ One run each, on a guest of AMD EPYC, before the last change to the haste.
 | 4,000 a second with the fabric on 20 cores, while the host stole a tenth | 162 to 252 ms in each 5 s | **50** |
 | 3,000 a second in a rollout, with 50,000 refetches in 40 s, 2,000 a second at first. The host stole 9% | 26 to 101 ms in each 10 s. Nothing failed, and no refetch either | 150 |
 
+With deadlines only 12 s beyond their answers, some booked questions failed late: on the one relay, 342 a second in the first 10 s at 1,900, with a median of 8.5 s.
 Aims in bold are missed. The cut rollout did not finish in its 40 s, which says nothing of the waits.
 
 **What limits the goodput.** A refused question is about 2.7 hellos: its `Prepare`, and a try at each of two relays. At three times the capacity that is over five refusals for each answer, at 20 to 37 µs each, beside 700 to 1,100 µs for an answer at the relay.

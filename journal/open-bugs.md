@@ -28,8 +28,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A kept connection hides that a phone is offline | None. `scenario.APausedRelayIsAwaitedWhileOthersRefuse` is an ordinary test of the case that looks the same | [Proof](one-owner-of-repeats.md#known-bugs) |
 | The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [Attempt, and a proof for the first redraw](stranded-phones.md#the-instant-of-a-pools-death) |
 | A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open), and [an attempt](stranded-phones.md#a-cold-start) |
-| A nearly full relay | **None.** See below | [Not traced](relay-tail.md#one-core-in-a-surge) |
-| Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `admit.QuestionsFromTheOnsetOfASurgeAreRefusedLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt` | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
+| Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt`. None for a late place, which only [drills with short deadlines](one-bucket.md#on-32-quiet-cores) have shown | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
 | One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |
 | Hundreds of addresses | `admit.HundredsOfAddressesKeepNewQuestionsOut` | The same |
 | A route of over 600 ms | `gateway.ARouteOfOver600msIsTakenForAQueue` | [The rest of a fix](bugs/longer-route-to-gateways-throttles-relays.md) |
@@ -49,10 +48,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Unready gateways after two restarts | `gateway.AStaleLogLeavesAGatewayUnreadyThoughItAnswers`, with a stand-in for the log. None for issuers, which have the same check | Listed as a limit until a second reading found no reason why. No fix was tried |
 | An upgraded monitor's alert | `monitor.AnUpgradedMonitorMissesTheChipsThatItSkipped` | [Three designs, none built](bugs/upgraded-monitor-misses-chips.md) |
 | An idle second pool | `scenario.ASecondPoolOfTheSameModelStaysIdle` | Listed as a limit until a second reading found no reason why. No fix was tried |
-
-**A nearly full relay.** Only `experiments/relay/saturate.py` has shown it, on a quiet machine with many cores, in one run of three just under the capacity.
-We looked for it again in the model of `admit/crowd_test.go`, at 0.85 to 1.3 times the capacity, with and without a stall of 2 s. No 3 s had a goodput under 0.78, and nothing was refused up to 1.1 times.
-A first reading took the stall's own 2 s for a lasting loss. The test that was written on that reading did not show one, and was dropped. The model does show the late refusals of a surge.
 
 ## Limits
 
