@@ -22,6 +22,7 @@ type Client struct {
 	mu       sync.Mutex
 	calls    map[uint32]chan []byte
 	lastCall uint32
+	asker    chan []byte // gets the next notice, unless it is nil
 	patience time.Duration
 	// waiting says that something was sent since the server was last heard, so that the read deadline runs.
 	waiting bool
@@ -44,23 +45,27 @@ func (c *Client) Notify(notice []byte, patience time.Duration) error {
 	return c.send(frame{kind: frameNotice, payload: notice}, nil)
 }
 
-// Ask is Notify for a caller that takes no other notices than the answers to its own. It returns the next,
-// which is the answer to an earlier one if the server is behind. It gives up after patience.
+// Ask is Notify for a caller that takes no other notices than the answers to its own. It returns the next, which is the
+// answer to an earlier one if the server is behind. It gives up as soon as a later Ask begins, so that no backlog of askers can last.
 func (c *Client) Ask(ctx context.Context, notice []byte, patience time.Duration) ([]byte, error) {
-	select {
-	case <-c.notices: // its asker has given up
-	default:
+	reply := make(chan []byte, 1)
+	c.mu.Lock()
+	if c.asker != nil {
+		close(c.asker)
 	}
+	c.asker = reply
+	c.mu.Unlock()
 	if err := c.Notify(notice, patience); err != nil {
 		return nil, err
 	}
 	select {
-	case answer := <-c.notices:
+	case answer, answered := <-reply:
+		if !answered {
+			return nil, errOvertaken
+		}
 		return answer, nil
 	case <-c.done:
 		return nil, c.err
-	case <-time.After(patience):
-		return nil, context.DeadlineExceeded
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -146,13 +151,17 @@ func (c *Client) deliver(f frame) {
 	defer c.mu.Unlock()
 	c.waiting = false
 	_ = sock.Under(c.conn).SetReadDeadline(time.Time{}) // if it is closed, the next read fails
-	if f.kind == frameNotice {
+	switch reply := c.calls[f.call]; {
+	case f.kind == frameNotice && c.asker != nil:
+		c.asker <- f.payload
+		c.asker = nil
+	case f.kind == frameNotice:
 		select {
 		case <-c.notices:
 		default:
 		}
 		c.notices <- f.payload
-	} else if reply := c.calls[f.call]; reply != nil {
+	case reply != nil:
 		delete(c.calls, f.call)
 		reply <- f.payload
 	}

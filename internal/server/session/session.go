@@ -32,9 +32,10 @@ const (
 )
 
 var (
-	errProtocol = errors.New("session: the peer broke the protocol")
-	errTooLarge = errors.New("session: the message is too large")
-	errUnread   = errors.New("session: the peer has stopped reading")
+	errProtocol  = errors.New("session: the peer broke the protocol")
+	errTooLarge  = errors.New("session: the message is too large")
+	errOvertaken = errors.New("session: a later notice was sent before this one was answered")
+	errUnread    = errors.New("session: the peer has stopped reading")
 )
 
 type frame struct {

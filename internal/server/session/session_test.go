@@ -179,6 +179,19 @@ func TestASessionEndsOnlyIfItsServerLeavesAMessageUnanswered(t *testing.T) {
 	})
 }
 
+func TestAnAnswerThatIsMissedDelaysNoLaterOne(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		p := newPair(t, nil)
+		defer p.start(true)()
+		c, ctx := p.client(), simhost.Context(t)
+		go c.Ask(ctx, []byte("ignore me"), time.Minute)
+		time.Sleep(time.Second)
+		if got, err := c.Ask(ctx, []byte("hello"), time.Minute); string(got) != "hello" {
+			t.Errorf("got %q, %v", got, err)
+		}
+	})
+}
+
 func TestACallerThatIsRemovedIsHeardNoMore(t *testing.T) {
 	simhost.Run(t, func(t *testing.T) {
 		p := newPair(t, func(http.ResponseWriter, *http.Request) { t.Error("its request was served") })
