@@ -203,10 +203,12 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 	}
 }
 
-// Recall is Heartbeat for one that this replica heard before it led. It ignores one whose successor is overdue.
+// Recall is Heartbeat for one that this replica heard before it led. It ignores one whose successor is long overdue.
+// A replica that takes over a large fleet is behind with its reading, so it gives each platform a fifth of the interval more.
 func (t *Table) Recall(now, heardAt time.Time, from Platform, beat api.Heartbeat) {
-	if !t.overdue(now, &record{heardAt: heardAt}) {
-		t.Heartbeat(heardAt, from, beat)
+	interval := Interval(len(t.seats))
+	if excused := interval / 5; !t.overdue(now.Add(-excused), &record{heardAt: heardAt}) {
+		t.Heartbeat(later(heardAt, now.Add(excused-interval)), from, beat)
 	}
 }
 

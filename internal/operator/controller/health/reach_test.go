@@ -39,3 +39,23 @@ func TestEqualReportsEachHaveAVote(t *testing.T) {
 		t.Errorf("three of five reach %v, and two of five %v", p.Seats[3].Reach, p.Seats[4].Reach)
 	}
 }
+
+func TestANewLeaderDoubtsNoSeatWhoseHeartbeatItHasYetToRead(t *testing.T) {
+	const seats = 10_000
+	now, listed, all := time.Now(), slices.Repeat([]bool{true}, seats), manifest.FirstSeats(seats)
+	table := New(now)
+	table.Judge(now, listed)
+	for seat := range attest.Seat(seats) {
+		age := map[attest.Seat]time.Duration{0: 13 * time.Second, 1: 11 * time.Second, 2: 10 * time.Second}[seat]
+		table.Recall(now, now.Add(-age), Platform{Name: fmt.Sprint(seat)}, api.Heartbeat{Seats: []api.SeatHealth{{Seat: seat, Ready: true}}})
+	}
+	for _, step := range []struct {
+		after time.Duration
+		want  int
+	}{{0, 1}, {2 * time.Second, 1}, {3 * time.Second, 3}} {
+		table.Judge(now.Add(step.after), listed)
+		if got := table.Report(now.Add(step.after), Gateway{Name: "gateway"}, api.Report{Reached: all}).Seats; got != manifest.FirstSeats(step.want) {
+			t.Errorf("after %v it doubts %v", step.after, got)
+		}
+	}
+}
