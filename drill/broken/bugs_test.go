@@ -184,6 +184,7 @@ var serviceScenes = []scene{
 			"pass": [{"metric": "interrupted_share", "window_s": [0, 6], "max": 0.00001},
 			{"metric": "error_share", "window_s": [0, 6], "max": 0.00001},
 			{"metric": "attempts_per_question", "window_s": [0, 6], "max": 1.2},
+			{"metric": "redraws", "window_s": [0, 6], "max": 100},
 			{"metric": "goodput_over_capacity", "window_s": [0, 6], "min": 0.025},
 			{"metric": "added_first_p99_ms", "window_s": [0, 6], "max": 4000},
 			{"metric": "added_chunk_p99_ms", "window_s": [0, 6], "max": 4000},
@@ -205,7 +206,7 @@ var serviceScenes = []scene{
 			}},
 			{{
 				name:  "a node never gets its slots back",
-				shows: shows(missed(workload.ErrorShare), missed(workload.AttemptsPerQuestion), missed(workload.GoodputOverCapacity), missed(workload.RefusalP99)),
+				shows: shows(missed(workload.ErrorShare), missed(workload.AttemptsPerQuestion), missed(workload.Redraws), missed(workload.GoodputOverCapacity), missed(workload.RefusalP99)),
 				file:  nodeFile, sound: "q.lease.end()", broken: "n.memory.free(q.lease.charged); for range 7 { go n.slots.acquire(context.Background(), nodestate.Full) }",
 			}},
 		},

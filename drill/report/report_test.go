@@ -136,6 +136,9 @@ func TestMetrics(t *testing.T) {
 		"errors can be left out":      {"", `"added_first_p99_ms", "max": 2, "only": {"answered": true}`, all(quick, questions(500, failed)), 1, true},
 		"goodput beside the most that was answered": {"", `"goodput_over_capacity", "min": 0.8, "baseline_s": [2, 4]`,
 			all(questions(100, Q{End: 2 * sec}), questions(200, Q{End: 9 * sec}), questions(500, Q{End: 9 * sec, Result: record.Failed})), 300.0 / 12 / 50, false},
+		"only paid draws are redraws": {"", `"redraws", "max": 0`, all(quick, questions(2, Q{Draws: []record.Draw{{}, {Paid: true}}})), 2, false},
+		"a wait beside an earlier one": {"", `"added_first_p99_ms", "max": 1.2, "baseline_s": [0, 6]}, {"metric": "added_first_p99_ms", "window_s": [0, 6], "max": 2`,
+			all(quick, questions(20, Q{At: 7 * sec, AddedFirst: 3 * ms})), 3, false},
 		"a slot is freed": {"", `"slot_release_p99_s", "max": 3`, all(quick, []record.Record{
 			&Q{ID: 1, Habit: workload.VanishesReading, Result: record.Vanished, End: sec},
 			&record.Opened{Question: 1, Service: time.Minute}, &record.Released{Question: 1, At: 3 * sec}}), 2, true},
@@ -184,6 +187,15 @@ func TestFabricCPULeavesOutInferenceAndTheDrill(t *testing.T) {
 		&record.Opened{InferenceCPU: 2 * sec, DrillCPU: 500 * ms}, &record.Opened{At: -sec, InferenceCPU: time.Hour},
 	})...)
 	if got := fmt.Sprint(r.FabricCPUUsPerAnswer); got != "map[node:500 relay:200 total:700]" {
+		t.Error(got)
+	}
+}
+
+func TestModelServersCountAsInference(t *testing.T) {
+	r := judge(t, planWith(t, "", ""), all(questions(1000, record.Question{}), []record.Record{
+		&record.Usage{Second: 12, Role: "node", CPU: 8 * sec}, &record.Usage{Role: ModelServers, CPU: sec}, &record.Usage{Second: 12, Role: ModelServers, CPU: 6 * sec},
+	})...)
+	if got := fmt.Sprint(r.FabricCPUUsPerAnswer, r.OtherCPUUsPerAnswer["inference"]); got != "map[node:3000 total:3000] 5000" {
 		t.Error(got)
 	}
 }

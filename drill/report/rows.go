@@ -87,7 +87,9 @@ func (s *Summary) slice(plan *workload.Plan, row workload.Row, window workload.W
 	}
 	switch row.Metric {
 	case workload.AddedFirstP99, workload.TurnFirstP99, workload.AddedChunkP99, workload.RefusalP99, workload.RefetchP99:
-		out.Value = c.Waits.ms(0.99)
+		if out.Value = c.Waits.ms(0.99); row.IsRatioOfWaits() {
+			out.Value /= s.Cells[plan.BaselineOf(row)][0].Waits.ms(0.99)
+		}
 	case workload.SlotReleaseP99:
 		out.Value = c.Waits.ms(0.99) / 1000
 	case workload.ErrorShare, workload.InterruptedShare, workload.AttemptsPerQuestion, workload.PrefillRatio,
@@ -98,7 +100,7 @@ func (s *Summary) slice(plan *workload.Plan, row workload.Row, window workload.W
 		if row.BaselineS.Length() > 0 {
 			out.Value = s.answerRate(window) / s.bestAnswerRate(row.BaselineS)
 		}
-	case workload.SealsToRevoked:
+	case workload.SealsToRevoked, workload.Redraws:
 		out.Value = Value(c.Hits)
 	case workload.MemoryRatio:
 		out.Value = ratio(s.peakMemory(window), s.peakMemory(row.BaselineS))

@@ -358,6 +358,10 @@ func (z *summarizer) measure(metric workload.Metric, c *cell, q *record.Question
 			z.prefills[q.ID] = &prefill{newBytes: q.NewBytes}
 		}
 		z.prefills[q.ID].cells = append(z.prefills[q.ID].cells, c)
+	case workload.Redraws:
+		for _, d := range q.Draws {
+			c.Hits += one(d.Paid)
+		}
 	case workload.SealsToRevoked:
 		for _, a := range q.Attempts {
 			since, revoked := z.revoked[a.Measurement]

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 )
 
@@ -19,6 +20,7 @@ const (
 	ErrorShare             Metric = "error_share"
 	InterruptedShare       Metric = "interrupted_share"
 	AttemptsPerQuestion    Metric = "attempts_per_question"
+	Redraws                Metric = "redraws"
 	RefusalP99             Metric = "refusal_p99_ms"
 	GoodputOverCapacity    Metric = "goodput_over_capacity"
 	SlotReleaseP99         Metric = "slot_release_p99_s"
@@ -37,13 +39,14 @@ const (
 
 // rowFields gives each metric's own fields. A trailing "?" marks an optional one.
 var rowFields = map[Metric]string{
-	AddedFirstP99:          boundFields,
+	AddedFirstP99:          boundFields + " baseline_s?",
 	TurnFirstP99:           boundFields,
 	PrefillRatio:           boundFields,
 	AddedChunkP99:          boundFields,
 	ErrorShare:             boundFields,
 	InterruptedShare:       boundFields,
 	AttemptsPerQuestion:    boundFields,
+	Redraws:                boundFields,
 	RefusalP99:             boundFields,
 	GoodputOverCapacity:    boundFields + " baseline_s?",
 	SlotReleaseP99:         boundFields,
@@ -105,6 +108,16 @@ func (f Filter) Matches(t Traits) bool {
 // IsExposure reports whether the row is bounded by a fair share instead of max or min.
 func (r Row) IsExposure() bool { return rowFields[r.Metric] == exposureFields }
 
+// IsRatioOfWaits reports whether the row's waits are divided by those of another row.
+func (r Row) IsRatioOfWaits() bool { return r.Metric == AddedFirstP99 && r.BaselineS != Window{} }
+
+// BaselineOf returns the index of that other row, or -1.
+func (w *Workload) BaselineOf(r Row) int {
+	return slices.IndexFunc(w.Pass, func(other Row) bool {
+		return other.Metric == r.Metric && other.WindowS == r.BaselineS && other.EachS == 0 && reflect.DeepEqual(other.Only, r.Only)
+	})
+}
+
 // Slices returns the consecutive windows to which the row applies. The last may be shorter.
 func (r Row) Slices() []Window {
 	if r.EachS == 0 {
@@ -148,6 +161,7 @@ func (r Row) validate(w *Workload) error {
 		c.that(r.Max != nil || r.Min != nil, "max or min is needed")
 	}
 	c.that(r.Metric != MemoryRatio && r.BaselineS == Window{} || r.BaselineS.Length() > 0, "baseline_s must run forwards")
+	c.that(!r.IsRatioOfWaits() || w.BaselineOf(r) >= 0, "baseline_s must be the window_s of another row of this metric, with the same only and no each_s")
 	c.that(slices.Contains([]string{"", "warm", "cold"}, r.Only.State), `only.state must be "warm" or "cold"`)
 	c.that(slices.Contains([]string{"", "first", "later"}, r.Only.Turn), `only.turn must be "first" or "later"`)
 	for _, kind := range r.Only.Kinds {
