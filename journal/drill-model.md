@@ -1,0 +1,30 @@
+# The drill through the real model engine
+
+## The problem
+
+Every headline figure came from the drill's own engine, which hashes and is asked for its text at each tick. Users run the model engine, which parses each chat, and reads a server's stream.
+A bench of one node showed that engine costing sixteen times as much, and no drill could have seen it.
+
+## What plays the model
+
+| Option | Verdict |
+|---|---|
+| The mock inside the node's process | Its CPU and its goroutines would be the node's, and no platform would launch or watch it |
+| The mock's own orders: a length and a seed at the end of the last message | The answer would be right even if the engine had dropped the whole history. It has no time to first token, and no cache |
+| **The mock as the platform launches vLLM, with a script of the drill's** | The answer follows from a digest of every message that reached the server. The drill's own binary is the server, so a host needs nothing more |
+
+The hash engine puts its seat and the time of each flush in the events' IDs. The model engine rewrites those, so the mock puts them at the start of the text, once, with the time between tokens.
+The phone then knows when each token was made. A chunk's delay is that of its oldest token, so it includes the node's pace, and it does not depend on how a release divides its events.
+
+The checker needs each node's note of the token and key of what it opened, which only an engine sees. So the drill's nodes wrap the product's engine, and add that note.
+
+## Against an earlier release
+
+The drill links the servers, the node and the client, so an old release could be timed by porting this drill to it. That would have to be done again for each release.
+Since the answer needs nothing of the node's wrapper, `--programs` runs a release's own `blindlot` and `blindlot-node`. The price is that those nodes take no notes, and that the phones are today's.
+
+## The workload
+
+Seven in ten answers are those of `peak.json`, with a median of 140 tokens. Three in ten reason, with a median of 792 and a cap of 12,600. At 50 tokens a second that is about 12 s an answer,
+and 700,000 open streams at 60,000 a second. Four in five turns go on, after 1.2 s at the median, as in a loop of tools. A turn adds about 7 KB, so later turns near 25 KB once the chats have aged.
+People's gaps of minutes are capped at one, or no chat would have a later turn within the run. Reasoning is played as text, so it goes back with the history, which a real app would not send.
