@@ -27,7 +27,7 @@ SIMULATED = internal/phone/scenario internal/operator/log/consensus internal/pho
 
 WORKLOADS ?= workloads
 # The longest come first, so that side by side they end soonest.
-DRILLS = $(addprefix drill-,sick-machines rollout faults hostile hostile-rules hostile-hardware departures dead-relays short)
+DRILLS = $(addprefix drill-,sick-machines model rollout faults hostile hostile-rules hostile-hardware departures dead-relays short)
 
 # Each fuzz test is a target, such as fuzz/internal/wire/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
 # Go 1.26 now and then fails a sound one with "context deadline exceeded" as its time ends, and saves no input (go.dev/issue/75804).

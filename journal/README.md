@@ -198,6 +198,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [drill-measurement](drill-measurement.md): How the drill measures
 - [drill-generator](drill-generator.md): Keeping the generator punctual
 - [drill-phones](drill-phones.md): Measuring the client that ships
+- [drill-model](drill-model.md): The drill through the real model engine
 - [cheap-phones](cheap-phones.md): Cheaper light phones
 - [drill-loop](drill-loop.md): One loop for links and light phones
 - [drill-network](drill-network.md): A network for the drill, without netem
