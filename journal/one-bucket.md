@@ -66,6 +66,8 @@ One run each, on a guest of AMD EPYC, before the last change to the haste.
 With deadlines only 12 s beyond their answers, some booked questions failed late: on the one relay, 342 a second in the first 10 s at 1,900, with a median of 8.5 s.
 Aims in bold are missed. The cut rollout did not finish in its 40 s, which says nothing of the waits.
 
+At `small`, on three cores of a busy guest, `knee.json` gave goodputs of 0.82 and 0.85, and p99s of 213 and 479 ms. The waits grew through the last step. We think that the short limit on the lag had used up its 30% and given way to the long one, but did not trace it.
+
 **What limits the goodput.** A refused question is about 2.7 hellos: its `Prepare`, and a try at each of two relays. At three times the capacity that is over five refusals for each answer, at 20 to 37 µs each, beside 700 to 1,100 µs for an answer at the relay.
 An admitted question also costs more than before the overload, since its `Prepare` was refused. We kept the second try, because one lying or limping relay could otherwise end a question.
 
