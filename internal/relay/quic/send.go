@@ -108,7 +108,7 @@ func (c *Conn) sendDatagram(b []byte) bool {
 		if padTo > room {
 			return false // the allowance is saved up, since the peer can read nothing without this packet
 		}
-		if l == appLevel && eliciting && c.hurry(room-len(b)) {
+		if l == appLevel && eliciting && (c.hurry(room-len(b)) || c.promptLone(room-len(b))) {
 			d = c.newDraft(l)
 		}
 		b = c.appendPacket(b, room-tagSize, &d, eliciting)
@@ -121,6 +121,17 @@ func (c *Conn) sendDatagram(b []byte) bool {
 		c.sendPackets(&c.path, b, drafts, padTo)
 	}
 	return len(drafts) > 0
+}
+
+// promptLone reports whether a server's next packet, with so much room, is alone on its way, as a paced chunk is. If so it skips a number.
+// A phone then acknowledges it at once, and need not wake a second time for that. The packet acknowledges the phone's too, so that the phone forgets the earlier gaps.
+func (c *Conn) promptLone(room int) bool {
+	if s := c.streams.nextToSend(); s == nil || s.Buffered() > room || len(c.app.flight) > 0 || c.isClient() || !c.established {
+		return false
+	}
+	c.skips.skip(&c.app.next)
+	c.app.received.repeat()
+	return true
 }
 
 // hasFrames reports whether a level has something to send that needs an acknowledgement.
