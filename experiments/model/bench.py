@@ -165,7 +165,7 @@ try:
         elif name == "go":
             askers = [start(*load, "-phones", "1") for _ in range(phones)]
         elif name == "proxy":
-            sh("go", "build", "-buildvcs=false", "-o", app, "./cmd/blindlot-proxy", cwd=tree)
+            sh("go", "build", "-trimpath", "-buildvcs=false", "-o", app, "./cmd/blindlot-proxy", cwd=tree)
             proxies = [start(app, "--config", device, "--state", "%s%d" % (app, i), "--listen", "unix:%s%d.sock" % (app, i)) for i in range(phones)]
             assert all(p.stdout.readline().startswith("ready") for p in proxies)
             return [start(*load, "-phones", "1", "-direct", "%s%d.sock" % (app, i)) for i in range(phones)], proxies
