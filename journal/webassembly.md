@@ -39,6 +39,20 @@ Deleting the finalizer would let a dropped answer keep its node. It now watches 
 Leaving out Go's HTTP/2, which neither transport uses, took the download from 3.48 to 3.37 MB with Brotli. QUIC, which neither can use, was a tenth of the rest. A constant in the two branches that reach it took the file from 19.85 to 17.96 MB, and from 4.90 to 4.50 MB with gzip.
 Guarding the one call that makes the transport had gained nothing, since a field of its type keeps all its methods.
 
+That shortens the download, and we could show no gain in the start. These are new devices, in ms, on four cores of a machine with a load average over 70. The two WebAssemblies ran in turn.
+
+| Client | Runs | Start | First answer, with its tokens |
+|---|---|---|---|
+| The C library, which Swift calls | 5 | 4 to 9 | 28 to 33 |
+| The wheel | 5 | 122 to 140 to import, and 8 to 11 | 35 to 41 |
+| Chromium, with QUIC linked | 4 | 621 to 818 | 417 to 614 |
+| Chromium, without | 4 | 558 to 714 | 441 to 555 |
+| Node.js, with | 4 | 360 to 836 | 675 to 1,310 |
+| Node.js, without | 4 | 652 to 765 | 873 to 1,322 |
+
+We had guessed that some package's initialisation was slow. All of them together end after 130 ms, and none takes over 20. The profile of a start and two answers under Node.js is flat: its largest entry, the tokens' arithmetic, has 55 of about 1,000 ms.
+That fits an engine that compiles each of 10,500 functions at its first call. Less code would help, and no one hot spot. Binaryen's optimiser was not tried.
+
 The aim was that Chromium add under 40 ms to a question of 3 KB. **The first version missed that.** On a quiet machine it added 45, 39 and 51 ms. An earlier commit, run alternately, added 38 and 36 ms, and 339 in a run that held only the first question.
 The mistake was a time limit of 4 s, which the browser's start used up, so each median is of at most twelve questions of a new worker. With 80 questions a run, at a load average of 75 to 125, it added 64 to 76 ms to Go's 14.
 

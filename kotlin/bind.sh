@@ -13,11 +13,12 @@ cd "$scratch"
 export GOFLAGS=-mod=mod
 cp "$here/../go.sum" .
 go mod init binding 2>/dev/null
-go mod edit -require golang.org/x/mobile@v0.0.0-20261011034528-197770444867 \
+version=v0.0.0-20261011034528-197770444867
+go mod edit -require golang.org/x/mobile@$version \
 	-require larchmere.example/blindlot@v0.0.0 -replace "larchmere.example/blindlot=$here/.."
 
 if [ "$1" = android ]; then
-	go get -tool golang.org/x/mobile/cmd/{gomobile,gobind}
+	go get -tool golang.org/x/mobile/cmd/{gomobile,gobind}@$version
 	GOBIN=$scratch/bin go install tool
 	# Google Play requires pages of 16 KB.
 	PATH=$scratch/bin:$PATH gomobile bind -target=android/arm,android/arm64,android/amd64 -androidapi 24 -trimpath \
