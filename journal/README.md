@@ -83,6 +83,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [gateway-loops](gateway-loops.md): The gateway on loops
 - [own-queue](own-queue.md): A gateway that is itself behind
 - [datagrams](datagrams.md): Paced chunks as datagrams, and what is left of a node's cost
+- [answers-by-the-tick](answers-by-the-tick.md): A model's answer that costs by the tick, and not by the token
 - [gateway-writes](gateway-writes.md): No write of a gateway may show a seat
 - [roofline](roofline.md): How far nodes and gateways are from their floor
 - [where-the-cpu-goes](where-the-cpu-goes.md): Where the CPU goes

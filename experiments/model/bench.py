@@ -30,7 +30,7 @@ CASES = {  # phones, the load's flags
     "pause": (400, "-tokens 800"),  # every phone freezes for 4 s, as the answers begin to end
     "seat": (2000, "-tokens 1000 -ramp 10s -share 10"),
     "seat-pause": (2000, "-tokens 1000 -ramp 10s -share 10"),
-    "llama": (4, "-tokens 800 -ramp 1s -trained"),  # on the real llama.cpp and SmolLM2, which make model fetches. It must be the only case
+    "llama": (4, "-tokens 300 -ramp 1s -trained"),  # on the real llama.cpp and SmolLM2, which make model fetches. It must be the only case
     "direct": (100, "-tokens 100 -ramp 1s -direct SOCKET"),
 }
 # These time the first token on a quiet fleet, and the same chat straight to the server. The ramp is no multiple of the mock's step.
@@ -102,7 +102,7 @@ try:
     if "llama" in asked:
         server, weights = os.path.realpath(shutil.which("llama-server")), os.path.realpath(glob.glob(".tools/models/SmolLM2*.gguf")[0])
         llama = {"slots": 8, "model": {"server": measured(server), "files": [measured(os.path.dirname(os.path.dirname(server))), measured(weights)], "args": ["--model", weights]
-                 + "--host {socket} --cache-ram 0 --slot-prompt-similarity 0 --parallel 8 --ctx-size 16384 --threads 2".split()}}
+                 + "--host {socket} --cache-ram 0 --slot-prompt-similarity 0 --parallel 8 --ctx-size 16384 --threads 1".split()}}
     json.dump(llama if "llama" in asked else {"slots": 4000, "model": {
         "server": measured(work + "/mock"), "files": [measured(work + "/model")], "env": ["VLLM_XGRAMMAR_CACHE_MB=0"], "max_tokens": 16000,
         "args": ["serve", work + "/model"] + "--uds {socket} --mm-processor-cache-gb 0 --enable-prompt-tokens-details --max-num-seqs 4096".split(),
@@ -227,7 +227,7 @@ print("%-12s" % "case" + "".join("%11s" % c[:9] for c in columns))
 for row in rows:
     print("%-12s" % row["case"] + "".join("%11.0f" % row[c] for c in columns), row["failures"] or "")
 for row in rows:
-    if row["tokens"] >= 800:
+    if row["tokens"] >= 300:
         print("%s: node %.1f us/token, %.0f bytes/token to the phone, fabric %.0f us/answer, %d broken, p99 %.1f s for %.1f s of tokens" % (
             row["case"], row["node"] / row["tokens"], row["to_phone"] / row["tokens"], row["fabric"], row["phones"] - row["answers"], row["whole_p99_s"], row["tokens"] / 50))
 sys.exit(any(row["failures"] for row in rows))

@@ -1,0 +1,93 @@
+# An answer that costs by the tick
+
+## The problem
+
+Every published figure came from the hash engine. Behind a mock of vLLM at 50 tokens a second, `3c689641` spent 37 ms of the fabric's CPU on an answer of 800 tokens, and 29 of those in the node.
+The node woke for each token, parsed its event by reflection and encoded it again, though output leaves only every 150 ms. A token of four letters reached the phone as 310 bytes.
+Flushes of 2 KiB fit no datagram, so they all took the link.
+
+## The method
+
+[`experiments/model/bench.py`](../experiments/model/bench.py) runs a real fleet with one node before [the mock](../internal/testkit/mockvllm), and checks every answer. CPU is each process's own clock, less the idle fleet's.
+`options.sh` builds a node for each option. [Performance](../docs/performance.md#a-models-answer) has the result beside `3c689641`, and each role's floor.
+
+## The options
+
+These ran on a guest of 32 cores with no other work, several fleets at a time, each on four cores with its 400 phones. Cells give each run. Only the first row has the two extra inferences of `3c689641`.
+The bytes are from single runs on another guest, with IP headers.
+
+| 800 tokens | The node, ms | Node, gateway and relay, ms | Bytes a token to the phone |
+|---|---|---|---|
+| `3c689641` | 32.0; 24.6; 28.0 | 42.5; 31.6; 36.0 | 309 |
+| Phrases, and no reflection, but a read for each token | 19.8; 16.8 | 26.8; 22.1 | |
+| That, with `stream_interval` 8 | 5.8; 4.9 | 13.0; 10.4 | |
+| Phrases and a read a tick, with each event parsed by reflection | 10.9; 11.2 | 17.2; 17.8 | |
+| That, with events joined before they are parsed | 7.2; 7.8 | 13.7; 14.6 | |
+| That, with no reflection for an event that has the last one's frame: **ships** | 6.4; 6.5; 6.3 | 12.1; 12.2; 12.1 | 54 |
+| The same for a phone of `3c689641`, so with no phrases | 6.6; 6.9 | 12.9; 13.3 | @OLDPHONE@ |
+| What ships, with `stream_interval` 8 too | 4.7; 4.6 | 10.3; 10.8 | |
+
+So the aims of 0.2 for the node and 0.3 for all three are just missed, at 0.23 and 0.34, and the last row would meet them. Its gain is the kernel's, which frees a buffer for each event that the node reads.
+In a profile a third of that was waking the mock, since Go's poller waits for room on every socket.
+
+**The node reads once a tick, joins, and writes phrases.** It does not send `stream_interval`:
+
+- The interval is a number of tokens, and the tick is a time. Eight tokens take 1.6 s on a slow model, and at 50 a second they wait 70 ms more on average.
+- vLLM sends only the very first token at once. If that is `<think>` or the start of a call, the first output waits for eight more.
+- llama.cpp has no such field, so the node needs its own pacing anyway.
+
+Those waits are the user's, and the 1.8 ms are a thousandth of what the GPU costs. The field would also spare vLLM's own API process, which we did not measure.
+
+## How it works
+
+| Question | What ships, and why |
+|---|---|
+| Who reads? | The answer's own goroutine, 10 ms before its tick. Reading on the wheel would save that wake-up, but a costly answer would then delay the others' chunks |
+| Why leave Go's poller? | It wakes a thread for each of the server's writes, even if no goroutine waits |
+| Does an answer's end wait for a tick? | No. The poller holds an epoll instance that watches only for the hang-up. A prototype without that kept the slot for up to a tick more, and would have delayed whole answers as long |
+| And the first output? | Reads are paced only once something has left. A whole answer with stop strings is never paced, since any token may end it |
+| A very fast server? | A socket holds about 200 events, so the node sleeps less once it finds over 16 KiB |
+| Which events are joined before parsing? | Neighbours that differ only in their text and in the numbers after it. A token that could end a stop string ends the run, so the usage stays exact. Events with `logprobs` are parsed singly |
+| Why join again after parsing? | Otherwise a stop string's letters, or the start of a call, would decide how many events a flush has, and so its size |
+| Why control bytes, and no format of deltas? | The phone's part is a table and a loop, and what it expands is the old stream by construction. An old node's stream has no such bytes, so the response needs no flag. A compressor's sizes would follow the words |
+
+## Sizes
+
+Padding still never shrinks. We first took one small event a tick to hide at least as much as before, and that was wrong. The one step from 256 to 512 then comes at the first tick with enough letters.
+[`sizes.py`](../experiments/model/sizes.py) estimates the bits that the sizes tell of the words, among 200 answers with the same timing. So 7.6 means that all differ. Cells give the mean and the worst over the lengths of the model's name.
+
+| Tokens a second | `3c689641` | An event a tick | With phrases | Either, padded by tokens: **ships** |
+|---|---|---|---|---|
+| 5, 20, 50 or 200 | 0 | 0 | 0 | 0 |
+| 100 | 0 | 1.2; 5.8 | 0 | 0 |
+| 150 | 0.2; 7.6 | 0.1; 1.0 | 0 | 0 |
+| 400 | 0.3; 7.6 | 0 | 5.6; 5.6 | 0 |
+| 500 | 0.2; 7.6 | 2.8; 5.8 | 0.1 | 0 |
+
+An event now counts for a fixed frame and 8 bytes a token. Sizes then follow the number of tokens, as before, but with phrases only above 28 a tick. Letters show only where a tick's tokens average over 8 bytes.
+Sizes do show whether a phone asks for phrases, and so that it is newer than `3c689641`.
+
+## The phone
+
+We expected a seventh of the events to halve the phone's CPU. **A phone in a process of its own took more.** A profile showed about 70% in the scheduler and the kernel's wake-ups, and 8% in parsing.
+A tick had been two packets, which quic-go acknowledges at once. It was now one, which it acknowledges 25 ms later, in a second wake-up.
+
+| Go client, 800 tokens, on a busy guest | CPU, ms | Times that a thread slept |
+|---|---|---|
+| `3c689641` | 77; 80 | 1,580 |
+| One event a tick | 95; 96; 97 | 2,390 |
+| That, with `GOMAXPROCS=1`, which is not a library's to set | 69 | 1,290 |
+| With quic-go changed to acknowledge each packet | 65 | 1,440 |
+| With the relay skipping a packet number before a lone packet: **ships** | 56 | 1,320 |
+
+On the quiet guest that is 61 ms against 76, so **the aim of half is missed** for every client.
+What is left is about twelve sleeps a tick: a packet passes through quic-go's three goroutines, the client's two and the app's, and Go's monitor thread polls meanwhile. Each is costly on a virtual machine.
+Halving that takes a phone with one loop, or a slower pace. In the npm package a third of the time was V8 compiling in the background.
+
+## Tools and photos
+
+Twenty strict tools cost the node 28 ms, where `3c689641` took 9, since [it now writes vLLM's grammar](vllm-gets-the-nodes-grammar.md). Half of that went to the states of objects with optional properties.
+Keys made without package `fmt`, lists in place of small maps, and looking a rule up before making its closures cut `BenchmarkTwentyTools` from 24 ms to 14, and from 5.1 MB of garbage to 2.9. An open answer keeps 400 KB for its tools, where it kept 690.
+The grammar has the same size. The rest is spread over four readings of each schema and the grammar's 54 KB. A cache shared by chats would remove it, and would let one chat confirm a guess at another's tools.
+
+A JPEG of 270 KB took 6.6 ms to check. A table of 10 bits and a loop that keeps its word in a register take 4.0. Each turn still checks the chat's photos again.
