@@ -14,7 +14,7 @@ Flushes of 2 KiB fit no datagram, so they all took the link.
 ## The options
 
 These ran on a guest of 32 cores with no other work, several fleets at a time, each on four cores with its 400 phones. Cells give each run. Only the first row has the two extra inferences of `3c689641`.
-The bytes are from single runs on another guest, with IP headers.
+The bytes are from single runs on another guest, with IP headers. There reads were often late, and two whole events in one flush double an earlier phone's padding for good. With none late it would be about 90.
 
 | 800 tokens | The node, ms | Node, gateway and relay, ms | Bytes a token to the phone |
 |---|---|---|---|
@@ -23,8 +23,8 @@ The bytes are from single runs on another guest, with IP headers.
 | That, with `stream_interval` 8 | 5.8; 4.9 | 13.0; 10.4 | |
 | Phrases and a read a tick, with each event parsed by reflection | 10.9; 11.2 | 17.2; 17.8 | |
 | That, with events joined before they are parsed | 7.2; 7.8 | 13.7; 14.6 | |
-| That, with no reflection for an event that has the last one's frame: **ships** | 6.4; 6.5; 6.3 | 12.1; 12.2; 12.1 | 54 |
-| The same for a phone of `3c689641`, so with no phrases | 6.6; 6.9 | 12.9; 13.3 | @OLDPHONE@ |
+| That, with no reflection for an event that has the last one's frame: **ships** | 6.4; 6.5; 6.3 | 12.1; 12.2; 12.1 | 55 |
+| The same for a phone of `3c689641`, so with no phrases | 6.6; 6.9 | 12.9; 13.3 | 136; 159 |
 | What ships, with `stream_interval` 8 too | 4.7; 4.6 | 10.3; 10.8 | |
 
 So the aims of 0.2 for the node and 0.3 for all three are just missed, at 0.23 and 0.34, and the last row would meet them. Its gain is the kernel's, which frees a buffer for each event that the node reads.
@@ -36,7 +36,7 @@ In a profile a third of that was waking the mock, since Go's poller waits for ro
 - vLLM sends only the very first token at once. If that is `<think>` or the start of a call, the first output waits for eight more.
 - llama.cpp has no such field, so the node needs its own pacing anyway.
 
-Those waits are the user's, and the 1.8 ms are a thousandth of what the GPU costs. The field would also spare vLLM's own API process, which we did not measure.
+Those waits are the user's, and 1.8 ms of a core is little beside 16 s of a GPU's slot. The field would also spare vLLM's own API process, which we did not measure.
 
 ## How it works
 
