@@ -34,6 +34,15 @@ An early copy no longer closes the device's idle connections, of which a proxy h
 | A gateway is paused | 230 | 230 |
 | The network begins to drop UDP | 649 | 699 |
 
+The two workloads of `make waits` pass unchanged. Each ran once beside `3c689641`, on eight cores of a quiet guest. The servers differ too, so these are not the phone's alone.
+
+| p99 on the cellular link, ms | Limit | `3c689641` | Now |
+|---|---|---|---|
+| Warm text; all text | 90; 150 | 82; 144 | 81; 144 |
+| Warm photos | 200, as an aim | 265 | 173 |
+| Text, in the worst 20 s of crashes and pauses | 800 | 499 | 408 |
+| Later turns; the same in faults | 35; 800 | 20; 275 | 19; 365 |
+
 A phone that has not yet tried UDP now gives QUIC 150 ms before it starts TLS over TCP, and not 25. The second handshake had taken 8% of a full relay's CPU. By calculation, the first question on a network without UDP waits 120 ms longer.
 
 ## A late copy's priority
