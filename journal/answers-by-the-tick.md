@@ -51,6 +51,9 @@ Those waits are the user's, and 1.8 ms of a core is little beside 16 s of a GPU'
 | Why join again after parsing? | Otherwise a stop string's letters, or the start of a call, would decide how many events a flush has, and so its size |
 | Why control bytes, and no format of deltas? | The phone's part is a table and a loop, and what it expands is the old stream by construction. An old node's stream has no such bytes, so the response needs no flag. A compressor's sizes would follow the words |
 
+llama.cpp's two kinds of event take the same path, and `TestTheEventsOfARealLlamaCppAreJoined` shows that they are joined. We could not time it at 50 tokens a second.
+On busy cores SmolLM2 wrote 5 a second, which is under one a tick and leaves nothing to join. In one run of `llama:1` the node then took 171 ms for 300 tokens, against 152, and the phone got 146 KB, against 275. With four streams, every answer timed out under both versions.
+
 ## Sizes
 
 Padding still never shrinks. We first took one small event a tick to hide at least as much as before, and that was wrong. The one step from 256 to 512 then comes at the first tick with enough letters.

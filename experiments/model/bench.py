@@ -30,7 +30,7 @@ CASES = {  # phones, the load's flags
     "pause": (400, "-tokens 800"),  # every phone freezes for 4 s, as the answers begin to end
     "seat": (2000, "-tokens 1000 -ramp 10s -share 10"),
     "seat-pause": (2000, "-tokens 1000 -ramp 10s -share 10"),
-    "llama": (4, "-tokens 300 -ramp 1s -trained"),  # on the real llama.cpp and SmolLM2, which make model fetches. It must be the only case
+    "llama": (1, "-tokens 300 -ramp 1s -trained"),  # on the real llama.cpp and SmolLM2, which make model fetches. It must be the only case
     "direct": (100, "-tokens 100 -ramp 1s -direct SOCKET"),
 }
 # These time the first token on a quiet fleet, and the same chat straight to the server. The ramp is no multiple of the mock's step.
