@@ -165,6 +165,8 @@ So are its paths and the names of its tests: older entries come from before the 
 - [model-server](model-server.md): A real model server
 - [prompt-cache](prompt-cache.md): A prompt cache for each chat
 - [large-seats](large-seats.md): Several model servers in one seat
+- [filling-the-gpus](filling-the-gpus.md): Choosing a GPU, reading short prompts first, and turning new chats away
+- [one-inference](one-inference.md): Checking a chat's template without running the model
 - [model-boundary](model-boundary.md): What reaches a model, and how an answer ends
 - [ordinary-requests](ordinary-requests.md): Ordinary requests work
 - [whose-fault](whose-fault.md): Whose fault a failed question is

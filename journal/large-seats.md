@@ -16,6 +16,8 @@ An old table over a new server is harmless: its slots are empty, and its restore
 
 ## When a chat moves
 
+This is the rule for slots. [Caches, backlogs and memory](filling-the-gpus.md) came later.
+
 We guessed that eight servers of 22 slots would behave as one of 176. They do not, since four turns in five are tied to a server. `BenchmarkSeatUse` plays the real balancer,
 and charges a move 240 ms of the whole new server (6,000 tokens at 25,000 a second). It gives the highest use, with one seed:
 

@@ -1,0 +1,105 @@
+# Filling the GPUs
+
+**The problem.** GPUs cost a thousand times the fabric. A first simulation found that a fleet could use only 28% of them at a p99 wait of 250 ms, or 25% with 2% of its seats slow.
+The blind draw was not the cause. Turns waited inside the seat, behind other prompts' reading. The node counted only open answers, and kept a chat on a GPU that had long forgotten it.
+The targets were 80% at 250 ms and 95% at 1 s.
+
+**No GPU was run.** Every figure here is simulated, but for the order of reading, which ran on vLLM 0.36 on a CPU.
+
+## What vLLM lets a node see and do
+
+The first simulation read the shortest prompt first, and knew each GPU's cache and backlog exactly. vLLM offers neither, so we read its scheduler and wrote `drill/capacity` from that.
+
+| To learn or do | Option | Verdict |
+|---|---|---|
+| The backlog | No gauge counts tokens | The node sums the prompts that have had no event. It takes four bytes for a token, and corrects that by the chat's last count |
+| Memory in use | Add up the node's own counts | Wrong for sliding windows, recurrent states and photos |
+| | **`vllm:kv_cache_usage_perc`** | `/metrics` takes about 10 ms and ignores `name[]`, so the node asks every 2 s, and only a server that has turns |
+| Whether a chat is cached | vLLM's KV events | They carry the prompts' tokens and salts |
+| | Learn the cache's life from other chats' hits | Any phone could skew it with edited histories, and one chat's route would depend on another's hits |
+| | **Count the tokens written since, against the memory that was free** | It uses only sums, and vLLM drops idle chats in that order |
+| Short prompts first | `--scheduling-policy priority` | It orders only prompts that have not begun, and preempts long ones first. Alone, it left a short prompt 6.2 s behind three long ones |
+| | Send a long prompt in pieces, each for one token | Those are further inferences |
+| | **`--long-prefill-token-threshold`, and one long prompt at a time** | A long prompt takes its chunk of each step, and short ones get the rest. vLLM serves begun prompts first, so none starves |
+
+## The simulation
+
+It keeps the first one's engine, lengths and measure of waits: 1.7 million tokens of cache and 256 answers a GPU, and steps of 6 ms, plus 0.016 µs for each token of context and 40 µs for each that is read.
+Full use is 4,100 tokens a second. Our best design reached 4,116, and one balancer over 96 GPUs 4,075. These parts are new:
+
+- Each seat runs the node's balancer, whose estimate of a chat's tokens is off by up to 30%. The GPU has a real queue of idle chats, and preempts when it is full.
+- People's gaps are played at their full length, with a median of 308 s. The first simulation cut them to 30 s, and aged the cache by a factor that no node could see.
+- Each of 1,000 devices pays from its own budget, which only new chats earn. That is a 160th of a move a turn, where the first simulation pooled a 32nd.
+- One seat of 50 falls to half its speed at the start, with all its chats. The real planner rests it, and at times calls it back, since it looks sound when it is nearly empty.
+- A step may have 8,192 tokens, which is vLLM's default on an H200. The first simulation had 2,048, and those figures are below too.
+
+With the former balancer and no probes it gives 30% at 250 ms, where the first gave 34%. At 1 s it is kinder: 95% against 90%, with all seats sound.
+
+## What each part gains
+
+These are p99 waits in ms, on six sound seats of eight GPUs, with seed 1.
+
+| Design | At 82% use | At 95% | At 99% |
+|---|---|---|---|
+| The former balancer, without its probes | 696 | 883 | |
+| + a chunk of 1,536 tokens, alone | 487 | 710 | |
+| + the new choice of server, alone | 284 | 315 | 335 |
+| Both, but with no gauge, so that every chat seems cached | 449 | 665 | 802 |
+| Both, with long prompts sent at once | 148 | 197 | 242 |
+| **Both, with one long prompt at a time** | **149** | **205** | **267** |
+| A chunk of 1,024 | 220 | 358 | 457 |
+| A chunk of 2,048 | 176 | 196 | 210 |
+| Steps of 2,048 tokens, with a chunk of 1,536 | 232 | 305 | 347 |
+| The same, with long prompts sent at once | 245 | 309 | 354 |
+| Seats of four GPUs | 166 | 287 | |
+| Of two | 296 | 537 | |
+| Of one | 641 | | |
+
+- **Knowing that a chat is gone gains most.** Over half of all turns have no cache, and can then go to whichever GPU is not reading. So the platform now undoes `--disable-log-stats`.
+- **Holding long prompts gains nothing under random arrivals,** and costs a seat of one GPU a quarter more wait (641 against 512 ms). We kept it for bursts, since five long prompts would fill each step, and two on a small GPU.
+- **A smaller chunk is worse,** which we had not expected. Each step also pays for all open answers, so a long prompt crawls. The default is 1,536 because vLLM's step may be only 2,048, by the GPU.
+- Counting a moved chat's reading twice kept 42% of turns cached for 38%, and gave 205 ms for 218.
+- The weight of a server's load did not matter between 2,000 and 20,000 tokens. A steep penalty above 90% of memory did nothing, or harm near 100% use, and was dropped.
+
+## With slow seats
+
+One seat of 50 is slow. Use counts its GPUs too. The rules were tuned on seed 1 alone, and mostly on sound seats.
+
+| Design | Seed | Use | p99, ms | Use | p99, ms | Longest wait of a prompt over 20,000 tokens, s |
+|---|---|---|---|---|---|---|
+| **As built** | 1 | 81.4% | 166 | 96.5% | 270 | 2.1 |
+| | 101 | 81.8% | 167 | 96.7% | 277 | 2.5 |
+| | 202 | 81.6% | 166 | 96.7% | 274 | 2.6 |
+| | 303 | 81.7% | 167 | 96.7% | 274 | 4.4 |
+| | 404 | 81.4% | 166 | 96.7% | 275 | 4.4 |
+| No early refusals | 1 | 81.4% | 166 | 96.5% | 270 | 2.1 |
+| No resting | 1 | 81.4% | 239 | 96.6% | 307 | 3.7 |
+| Neither | 1 | 81.4% | 789 | 96.5% | 434 | 73 |
+| Steps of 2,048 tokens | 505 | 81.6% | 252 | 96.6% | 361 | 3.5 |
+| | 505 | 80.1% | 246 | | | 2.3 |
+
+Either resting or early refusals meets both targets. As built, at most 0.02% of turns move, and no question ends as busy. The last half hour of each run is measured, so the minute before a seat first rests is not.
+**High use slows answers:** from 133 tokens a second at 27% to 53 at 82% and 27 at 97%.
+
+## Overload
+
+Memory fills before the slots do, and then every turn waits inside vLLM while the cache is lost. Gateways cannot tell an open chat from a new one that has no redraw left, since both are patient. The node can.
+
+| Offered, of the most that fits | Refusals | Use | Median wait | p99 | Turns that end as busy: new chats | Open chats |
+|---|---|---|---|---|---|---|
+| About 100% | Only when the slots are full | 100% | 67 ms | 5.9 s | 0 | 0 |
+| | **From 85% of memory if the phone can pay, and from 90% in any case** | 100% | 71 ms | 557 ms | 0.36% | 0 |
+| 118% | Only when the slots are full | 90% | 34 s | | 2.8% | 5.9% |
+| | **As above** | 96% | 108 ms | | 7.0% | 0 |
+
+Limits of 75% and 80% spent phones' budgets at 98% use, and lost questions there, for no shorter wait.
+The node knows a chat by its cache's secret, which changes when the history is edited or the app restarts. Such a turn counts as new. We learned that from a test in which an open chat was refused.
+
+## On the real vLLM
+
+`make e2e-vllm` sends three prompts of about 1,000 tokens through the node, and then a short one. Steps have 256 tokens, so the platform's chunk is 192.
+On three busy cores the short one was answered after 2.5 s, and the long ones after 5.4, 9.1 and 13.1 s.
+An earlier trial straight to vLLM, with prompts of 2,000 tokens, gave the short one 16.8 s in the order of arrival and 13.0 s with a chunk alone, against 5.7 and 11.4 s for the first long one.
+
+The chunk must break no release. vLLM does not start if it is longer than the context. With some models it must read a photo in one step, and one that is larger than the chunk would wait for ever.
+So the platform reads the model's `config.json`, and gives those no chunk. We found both in vLLM's source, and ran neither.
