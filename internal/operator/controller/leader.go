@@ -53,9 +53,10 @@ type leader struct {
 	// root is the one that phones will hold once they have the last entry, which may still wait for witnesses.
 	root atomic.Pointer[trustroot.Root]
 	// lost holds the digest of each release's binary that no replica in reach has.
-	lost   atomic.Pointer[map[attest.Measurement]api.Digest]
-	orders chan order
-	done   chan struct{}
+	lost      atomic.Pointer[map[attest.Measurement]api.Digest]
+	described atomic.Pointer[description]
+	orders    chan order
+	done      chan struct{}
 }
 
 // An order changes a draft. It returns an error to refuse, or errPreview.

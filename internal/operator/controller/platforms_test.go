@@ -180,3 +180,17 @@ func TestAnOrderForAWholeFleetIsSentInTurns(t *testing.T) {
 		}
 	})
 }
+
+func TestGaugesShareOneWalkOfTheFleetUntilTheNextStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 10, time.Now)
+		synctest.Wait()
+		if first, second := b.gauged(), b.gauged(); &first.Releases[0] != &second.Releases[0] {
+			t.Error("each gauge describes the fleet anew")
+		}
+		b.setSeats(httptest.NewRequest(http.MethodPost, "/", nil), api.SeatOrder{Action: api.Retire, Seats: []attest.Seat{0}})
+		if live := b.gauged().Live; live != 9 {
+			t.Errorf("%d seats are live", live)
+		}
+	})
+}

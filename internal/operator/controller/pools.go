@@ -66,7 +66,7 @@ func (m poolMetrics) Collect(out chan<- prometheus.Metric) {
 	if l == nil {
 		return
 	}
-	for _, p := range l.describe().Pools {
+	for _, p := range l.gauged().Pools {
 		for _, g := range poolGauges {
 			out <- prometheus.MustNewConstMetric(g.desc, prometheus.GaugeValue, float64(g.value(p)), p.Name)
 		}

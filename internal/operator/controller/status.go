@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -145,12 +146,29 @@ func whyNotLive(f *plan.Fleet, i int, h health.Seat) api.Absence {
 	}
 }
 
+// A description is the status for one state and one picture.
+type description struct {
+	state   *state
+	picture *health.Picture
+	status  func() api.Status
+}
+
+// gauged is describe for the gauges, which must not change the result. A scrape reads many of them, and walks the fleet only once.
+func (l *leader) gauged() api.Status {
+	last, s, picture := l.described.Load(), l.state.Load(), l.watch.picture.Load()
+	if last == nil || last.state != s || last.picture != picture {
+		last = &description{s, picture, sync.OnceValue(l.describe)}
+		l.described.Store(last)
+	}
+	return last.status()
+}
+
 // registerMetrics adds gauges that are zero on a replica that does not lead.
 func (c *controller) registerMetrics() {
 	gauge := func(name, help string, value func(api.Status) int) {
 		c.env.Gauge("blindlot_controller_"+name, help, func() float64 {
 			if l := c.leader.Load(); l != nil {
-				return float64(value(l.describe()))
+				return float64(value(l.gauged()))
 			}
 			return 0
 		})
