@@ -17,8 +17,8 @@ These were weighed and not measured. The third was built.
 
 ## What is not replicated
 
-Health and addresses. A new leader hears from every platform within half a second, so it only needs to hold its
-judgement for the first two seconds. Gateways merge the directory into what they know, and never delete from it.
+Health and addresses. Every replica [hears the platforms itself](sessions.md), so a new leader only needs to hold its
+judgement until the gateways have reported. Gateways merge the directory into what they know, and never delete from it.
 
 Platforms report for their nodes, twice a second and at once on a change. With nodes reporting for themselves the
 leader would hold 2,000 connections, and a crash would show only as silence. A platform sees the exit at once.

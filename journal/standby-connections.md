@@ -1,5 +1,7 @@
 # A new leader for 10,000 platforms
 
+[Sessions](sessions.md) have since replaced these connections.
+
 ## The problem
 
 A platform was connected only to the leader, and to the one replica that its mirror followed. A replica takes 250 handshakes a second, so that Raft is not starved.
