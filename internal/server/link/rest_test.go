@@ -75,3 +75,25 @@ func BenchmarkATickOfTenThousandIdleLinks(b *testing.B) {
 		w.tick(0)
 	}
 }
+
+func TestARollCallDoesNotPutOffTheOneThatFindsEveryLinkDead(t *testing.T) {
+	const tick = 50 * time.Millisecond
+	w, links := unconnected(t, Patience{Tick: tick, Asked: 3 * tick, Open: time.Hour, Idle: time.Hour, Abandon: time.Hour, Dead: time.Hour, RollCall: time.Hour}, 2)
+	w.checkRoute = func(*Link) {}
+	streaming, asked := links[0], links[1]
+	streaming.Open(nil)
+	for i := range 12 {
+		if i < 4 {
+			streaming.hear()
+		} else if i == 4 {
+			asked.Doubt()
+		}
+		streaming.HeardBeside()
+		if w.tick(0); i == 5 && (w.callIn == 0 || streaming.echo.pings > 0) {
+			t.Fatal("the late probe brought no roll call, or one that pinged the link with datagrams")
+		}
+	}
+	if streaming.echo.pings != 1 {
+		t.Errorf("the link with datagrams had %d pings", streaming.echo.pings)
+	}
+}

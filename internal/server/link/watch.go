@@ -23,13 +23,14 @@ type Watcher struct {
 	// checkRoute closes a link, in the background, if its connection is dead and its route is not.
 	checkRoute func(*Link)
 
-	mu       sync.Mutex
-	links    map[*Link]*silence
-	awake    map[*Link]*silence
-	alarms   map[int64][]*Link // resting links, by the tick at which their idle probes are due
-	stretch  float64
-	deaf     time.Duration // for how long no link that is awake has been heard
-	troubled bool          // at the last tick
+	mu         sync.Mutex
+	links      map[*Link]*silence
+	awake      map[*Link]*silence
+	alarms     map[int64][]*Link // resting links, by the tick at which their idle probes are due
+	stretch    float64
+	deaf       time.Duration // for how long no link that is awake has been heard
+	troubled   bool          // at the last tick
+	calledDeaf bool          // such a silence has had its roll call
 	// callDue says that a roll call is wanted, and callIn how soon the next may be.
 	callDue bool
 	callIn  time.Duration
@@ -125,7 +126,7 @@ func (w *Watcher) tick(late time.Duration) {
 		w.look(&r, l, s)
 	}
 	if w.deaf += p.Tick; r.heard {
-		w.deaf = 0
+		w.deaf, w.calledDeaf = 0, false
 	}
 	w.cutOff.Store(2*r.overdue > len(w.links)-int(w.discounted.Load()))
 	if p.RollCall > 0 {
@@ -135,7 +136,9 @@ func (w *Watcher) tick(late time.Duration) {
 	probesLate := p.RollCall > 0 && r.sampledLate > 0 && lateShare*r.sampledLate >= r.sampled
 	// If no link at all is heard, a firewall may have dropped the idle ones too, and each would be found only when it is needed.
 	allLost := r.stuck && w.deaf >= sock.StuckAfter || troubled && !w.troubled && w.deaf >= p.Asked
-	w.troubled = troubled
+	if w.troubled = troubled; allLost && !w.calledDeaf { // A roll call just before may have left out the links that had datagrams.
+		w.calledDeaf, w.callIn = true, 0
+	}
 	w.callDue = (w.callDue || probesLate || allLost) && w.Lag() == 0
 	w.callRoll(&r.batch)
 }
