@@ -1,0 +1,43 @@
+# Connections that a firewall has dropped
+
+## The problem
+
+A firewall that loses its state drops every open connection's packets, and passes new ones. Open answers then froze for 7 s, which is close to the 8 s for which a node waits for a reader.
+
+Each wait was there for a reason. A spender keeps a silent replica's link for 6 s if a spend hangs on it, since the disk may only be slow. A gateway that hears datagrams and no pongs takes that for its own queue, and waits up to 6 s more.
+And it does not ping a link whose node sends datagrams. Shorter waits would break answers in a pause.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Shorter patience, or `TCP_USER_TIMEOUT` | Not built. Neither tells a dead connection from a queue, and closing sound links in a queue is what [collapsed a fleet](own-queue.md) |
+| Dial a second link, and take whichever answers | Not built. Every pause of a peer would cost handshakes, and seats and relays would each need two links |
+| **Open a bare TCP connection, and close the link if that overtakes it** | Ships. It is evidence, and needs nothing of the peer, so it works against released servers |
+
+A paused peer's kernel acknowledges. A cut or a queue holds the new SYN up as long as the old bytes. Only a connection that is dead by itself is overtaken, and still unacknowledged after its next retransmission.
+A fair queue can let a new flow pass an old one, so a gateway that has measured a lag makes no check. Each silence gets one check, so a cut that ends later closes nothing.
+
+## Measurements
+
+The fleet's simulation, with 15 open answers and 15 new questions from phones 60 ms away. The figure is the longest that any user waited.
+
+| | Runs | Usual, s | Worst, s |
+|---|---|---|---|
+| The check after 250 ms, with 450 for the retransmission | 16 | 1.7 | 2.01 |
+| 200 and 350 | 20 | 1.55 | 1.98 |
+| The same, counted from the fault, with a spender that probes after 300 ms and dials again at once | 36 | 1.5 | 2.25 |
+| A stalled ledger makes a deaf gateway ping all nodes, and spenders probe after 200 ms | 63 | 1.48 | 2.58, and otherwise 1.63 |
+| An earlier roll call does not put that one off: **ships** | RUNS |
+
+Links are back after about a second. The rest is the phones' own pause between tries, and their trips.
+
+REAL
+
+## Wrong guesses
+
+- That a gateway could ping one streaming link whenever it heard no link. A lone answer then cost three pings a second, where a test holds it to none.
+- That a relay's unacknowledged chunks are the sign to look for. They were, but only on gateways with open answers. An idle one found its dead links at the next question, 0.6 s later. The ledger's probes serve both.
+- That the simulated network was ready for this. Its dials passed its queues by, so every queue looked like a firewall. They now wait their turn.
+
+The calls to the log are HTTP, and still wait for their own timeouts. No answer needs them for those seconds.
