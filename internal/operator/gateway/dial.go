@@ -41,13 +41,13 @@ func (s *seats) dialLimit() time.Duration { return dialTime + dialTrips*s.lag() 
 
 // turnToDial waits for room among the dials under way.
 func (s *seats) turnToDial(to *seat) (done func()) {
-	queue := s.dials.sound
+	queue, turn := s.dials.sound, turnTime
 	if to.hung.Load() {
-		queue = s.dials.hung
+		queue, turn = s.dials.hung, turnTime+s.lag()/2 // The handshakes of a zone that returns must not lengthen a queue.
 	}
 	queue <- struct{}{}
 	leave := sync.OnceFunc(func() { <-queue })
-	timer := time.AfterFunc(turnTime, leave)
+	timer := time.AfterFunc(turn, leave)
 	return func() {
 		timer.Stop()
 		leave()

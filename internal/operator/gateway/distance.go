@@ -128,7 +128,8 @@ func (s *seats) evenDistances(ctx context.Context) {
 			if !wanted {
 				continue
 			}
-			if left <= 0 && !l.Silent() { // Pongs that came together would wait for each other.
+			// Behind a queue, a sample would say nothing of the way. Pongs that came together would wait for each other.
+			if left <= 0 && !l.Silent() && (s.lag() == 0 || l.distance.trip.Load() == 0) {
 				periodic.AfterFunc(ctx, rand.N(surveyEvery), func() { l.Ping(nil) })
 			}
 			f.surveyIn(l, left)

@@ -89,11 +89,57 @@ func TestARollCallDoesNotPutOffTheOneThatFindsEveryLinkDead(t *testing.T) {
 			asked.Doubt()
 		}
 		streaming.HeardBeside()
-		if w.tick(0); i == 5 && (w.callIn == 0 || streaming.echo.pings > 0) {
+		if w.tick(0); i == 5 && (w.roll.restTicks <= 0 || streaming.echo.pings > 0) {
 			t.Fatal("the late probe brought no roll call, or one that pinged the link with datagrams")
 		}
 	}
 	if streaming.echo.pings != 1 {
 		t.Errorf("the link with datagrams had %d pings", streaming.echo.pings)
+	}
+}
+
+// rollCallOf plays a roll call of 2,000 idle links, of which so many in three are dead, and of whose pongs so many pass in a tick.
+func rollCallOf(t *testing.T, deadInThree, perTick int) (longestQueue, ticks, cutOffAt int) {
+	const tick = 50 * time.Millisecond
+	w, links := unconnected(t, Patience{Tick: tick, Asked: 3 * tick, Idle: time.Hour, Abandon: 4 * tick, Dead: time.Hour, RollCall: time.Hour}, 2000)
+	w.checkRoute = func(*Link) {}
+	for range 10 {
+		w.tick(0)
+	}
+	links[0].Doubt()
+	var queue []*Link
+	queued, busy := map[*Link]bool{}, links[2]
+	busy.Open(nil)
+	for pinged := 0; pinged < len(links)-1 && ticks < 1000; ticks++ {
+		busy.hear()
+		if w.tick(0); w.CutOff() && cutOffAt == 0 {
+			cutOffAt = ticks
+		}
+		pinged = 0
+		for i, l := range links {
+			pinged += int(min(l.echo.pings, 1))
+			if i%3 >= deadInThree && l.echo.pings > l.echo.pongs && !queued[l] {
+				queue, queued[l] = append(queue, l), true
+			}
+		}
+		longestQueue = max(longestQueue, len(queue))
+		for _, l := range queue[:min(perTick, len(queue))] {
+			l.hear()
+			queue, queued[l] = queue[1:], false
+		}
+	}
+	return longestQueue, ticks, cutOffAt
+}
+
+func TestARollCallGoesAsFastAsItsPongsComeBack(t *testing.T) {
+	if _, ticks, _ := rollCallOf(t, 1, 10_000); ticks > 9 {
+		t.Errorf("with no queue it took %d ticks", ticks)
+	}
+	if queue, ticks, _ := rollCallOf(t, 1, 40); queue > 300 || ticks > 100 {
+		t.Errorf("behind a narrow way, %d pongs waited at once, and it took %d ticks", queue, ticks)
+	}
+	// The first stream would be given up at tick 4.
+	if _, _, at := rollCallOf(t, 3, 10_000); at == 0 || at > 3 {
+		t.Errorf("a watcher that is cut off knew it at tick %d", at)
 	}
 }

@@ -23,18 +23,15 @@ type Watcher struct {
 	// checkRoute closes a link, in the background, if its connection is dead and its route is not.
 	checkRoute func(*Link)
 
-	mu         sync.Mutex
-	links      map[*Link]*silence
-	awake      map[*Link]*silence
-	alarms     map[int64][]*Link // resting links, by the tick at which their idle probes are due
-	stretch    float64
-	deaf       time.Duration // for how long no link that is awake has been heard
-	troubled   bool          // at the last tick
-	calledDeaf bool          // such a silence has had its roll call
-	// callDue says that a roll call is wanted, and callIn how soon the next may be.
-	callDue bool
-	callIn  time.Duration
-	meter   lagMeter
+	mu       sync.Mutex
+	links    map[*Link]*silence
+	awake    map[*Link]*silence
+	alarms   map[int64][]*Link // resting links, by the tick at which their idle probes are due
+	stretch  float64
+	deaf     time.Duration // for how long no link that is awake has been heard
+	troubled bool          // at the last tick
+	roll     rollCall
+	meter    lagMeter
 
 	woken      wakeList
 	discounted atomic.Int64
@@ -51,6 +48,7 @@ type silence struct {
 	lives      bool          // something came in the last tick, if only beside the link
 	probed     bool
 	called     bool // the probe is a roll call's, and so brings no other
+	inPanel    bool // of the latest roll call
 	unanswered time.Duration
 	checked    bool // checkRoute has been called
 	silent     bool
@@ -102,6 +100,8 @@ type round struct {
 	batch                         Batch
 	overdueAfter                  time.Duration
 	overdue, sampled, sampledLate int
+	panelOverdue                  int
+	prompt                        int // the roll call's pongs that came within a tick
 	heard                         bool
 	stuck                         bool // some probe has just been unanswered for sock.StuckAfter
 }
@@ -126,9 +126,9 @@ func (w *Watcher) tick(late time.Duration) {
 		w.look(&r, l, s)
 	}
 	if w.deaf += p.Tick; r.heard {
-		w.deaf, w.calledDeaf = 0, false
+		w.deaf, w.roll.calledDeaf = 0, false
 	}
-	w.cutOff.Store(2*r.overdue > len(w.links)-int(w.discounted.Load()))
+	w.cutOff.Store(2*r.overdue > len(w.links)-int(w.discounted.Load()) || 2*r.panelOverdue > panelSize)
 	if p.RollCall > 0 {
 		w.meter.tick(&r.batch, w.links, p.Tick, r.sampledLate > 0)
 		w.lag.Store(int64(w.meter.lag()))
@@ -136,11 +136,8 @@ func (w *Watcher) tick(late time.Duration) {
 	probesLate := p.RollCall > 0 && r.sampledLate > 0 && lateShare*r.sampledLate >= r.sampled
 	// If no link at all is heard, a firewall may have dropped the idle ones too, and each would be found only when it is needed.
 	allLost := r.stuck && w.deaf >= sock.StuckAfter || troubled && !w.troubled && w.deaf >= p.Asked
-	if w.troubled = troubled; allLost && !w.calledDeaf { // A roll call just before may have left out the links that had datagrams.
-		w.calledDeaf, w.callIn = true, 0
-	}
-	w.callDue = (w.callDue || probesLate || allLost) && w.Lag() == 0
-	w.callRoll(&r.batch)
+	w.troubled = troubled
+	w.callRoll(&r, probesLate, allLost)
 }
 
 // look does one tick's work on a link that is awake.
@@ -153,6 +150,9 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 	}
 	if reads := l.reads.Load(); reads != s.reads {
 		w.stretch = max(w.stretch, min(w.patience.stretchBy(s.unanswered), r.PeerStretch))
+		if s.called && s.unanswered == 0 {
+			r.prompt++
+		}
 		wasSilent := s.silent
 		*s, r.heard = silence{spread: s.spread, alarm: s.alarm, reads: reads, lives: true}, true
 		if l.suspect.Store(false); wasSilent {
@@ -170,7 +170,9 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 	}
 	s.unanswered += r.Tick
 	if s.unanswered >= r.overdueAfter && counts {
-		r.overdue++
+		if r.overdue++; s.inPanel {
+			r.panelOverdue++
+		}
 	}
 	if s.unanswered >= r.Suspect {
 		l.suspect.Store(true)
@@ -239,21 +241,6 @@ func (w *Watcher) Crowding() float64 {
 	return w.crowding()
 }
 
-// callRoll makes the roll call that is due, if it is time. It needs w.mu.
-func (w *Watcher) callRoll(b *Batch) {
-	w.callIn = max(0, w.callIn-w.patience.Tick)
-	if !w.callDue || w.callIn > 0 {
-		return
-	}
-	w.callDue, w.callIn = false, max(w.patience.RollCall, w.patience.Tick)
-	for l, s := range w.links {
-		if w.rouse(l, w.ticks.Load()); !s.probed && (s.quiet > 0 || w.deaf >= w.patience.Asked && w.deaf > 0) {
-			s.probed, s.called = true, true
-			l.Ping(b)
-		}
-	}
-}
-
 // Discount has the link's watcher leave it out of CutOff and Lag, so that a peer with several links has only one vote.
 func (l *Link) Discount() {
 	if !l.discounted.Swap(true) && l.opts.Watcher != nil {
@@ -261,7 +248,7 @@ func (l *Link) Discount() {
 	}
 }
 
-// CutOff reports whether over half of the links are overdue with their answers to probes.
+// CutOff reports whether over half of the links, or of a roll call's panel, are overdue with their answers to probes.
 func (w *Watcher) CutOff() bool { return w.cutOff.Load() }
 
 // Doubt makes the link's watcher probe the peer soon, even if the link is idle.

@@ -79,7 +79,7 @@ func TestOnlyAShareOfLateProbesBringsARollCall(t *testing.T) {
 				l.reads.Add(1)
 			}
 		}
-		if w.tick(0); (w.callIn > 0) != want {
+		if w.tick(0); (w.roll.restTicks > 0) != want {
 			t.Errorf("with %d of 40 probes late, a roll call is %v", late, !want)
 		}
 	}

@@ -92,8 +92,7 @@ func lastSilence(t *testing.T, fault func(f *fleet.Fleet, servers []string)) (op
 
 func TestAnswersFlowWithinTwoSecondsOfAFirewallDroppingEveryConnection(t *testing.T) {
 	open, first := lastSilence(t, func(f *fleet.Fleet, servers []string) { f.Net.DropStreams(servers...) })
-	// A question that failed meanwhile is in its phone's random back-off when the links return.
-	if t.Logf("open answers flowed after %v, and new ones after %v", open, first); open > 2*time.Second || first > 3*time.Second {
+	if t.Logf("open answers flowed after %v, and new ones after %v", open, first); open > 2*time.Second || first > 2*time.Second {
 		t.Fail()
 	}
 }
