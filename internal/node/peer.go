@@ -54,6 +54,7 @@ func (n *Node) serveGateway(ctx context.Context, conn *tls.Conn, watcher *link.W
 		Notice:  func(_ *link.Batch, notice []byte) { p.takeInvitation(ctx, remote, notice) },
 		Frame:   p.takeFrame,
 		Watcher: watcher,
+		Sparse:  true,
 	})
 	if p.link.Name() == nodestate.SeatProtocol {
 		defer n.ports.keepTold(p.link)()

@@ -223,7 +223,7 @@ func (s *seat) follow(ctx, dialing context.Context, all *seats, former nodestate
 	var err error
 	l.distance.fleet = &all.distances
 	l.Link, err = s.dial(dialing, all, former, link.Options{
-		Notice: notice, Frame: frame, Echo: l.distance.add, Silence: func() { all.recount(s) }, Watcher: all.watcher.Load(),
+		Notice: notice, Frame: frame, Echo: l.distance.add, Silence: func() { all.recount(s) }, Watcher: all.watcher.Load(), Sparse: true,
 	})
 	if err != nil {
 		close(vacant)

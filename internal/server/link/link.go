@@ -54,6 +54,9 @@ type Options struct {
 	Watcher *Watcher
 	// Echo, if set, takes the round trips of pings, the Watcher's included.
 	Echo func(time.Duration)
+	// Sparse says that the link is one of thousands that are mostly idle. Its kernel then waits the usual 200 ms before it sends
+	// a packet again, since it learns of a queue too late, and each link would add its copies to it (journal/sittings.md).
+	Sparse bool
 	// Silence, if set, is called by the Watcher once it has found the link silent, and once it has heard the peer again.
 	Silence func()
 }
@@ -135,7 +138,9 @@ func ServerConfig(config *tls.Config, others ...string) *tls.Config {
 // New makes a link of a connection from package sock.
 func New(conn *tls.Conn, opts Options) *Link {
 	l := &Link{conn: conn, sock: sock.Under(conn), opts: opts, streams: map[uint32]*stream{}}
-	l.sock.Nearby()
+	if !opts.Sparse {
+		l.sock.Nearby()
+	}
 	l.sock.Detach(l.wakeWaiting)
 	return l
 }
