@@ -39,13 +39,26 @@ func newDialQueues() dialQueues {
 
 func (s *seats) dialLimit() time.Duration { return dialTime + dialTrips*s.lag() }
 
-// turnToDial waits for room among the dials under way.
+// turnToDial waits for room among the dials under way. A seat that phones may use leaves the slower queue as soon as it is wanted.
 func (s *seats) turnToDial(to *seat) (done func()) {
 	queue, turn := s.dials.sound, turnTime
 	if to.hung.Load() {
-		queue, turn = s.dials.hung, turnTime+s.lag()/2 // The handshakes of a zone that returns must not lengthen a queue.
+		queue, turn = s.dials.hung, turnTime+s.lag()/4 // The handshakes of a zone that returns must not lengthen a queue.
 	}
-	queue <- struct{}{}
+	for waiting := true; waiting; {
+		var wanted chan struct{}
+		if queue == s.dials.hung {
+			wanted = to.wanted
+		}
+		select {
+		case queue <- struct{}{}:
+			waiting = false
+		case <-wanted:
+			if to.listed.Load() {
+				queue, turn = s.dials.sound, turnTime
+			}
+		}
+	}
 	leave := sync.OnceFunc(func() { <-queue })
 	timer := time.AfterFunc(turn, leave)
 	return func() {

@@ -23,3 +23,16 @@ func (s *seats) sheds() bool {
 	excess := s.lag() - hop.LongestRoute
 	return excess > 0 && rand.N(hop.LongestRoute) < excess
 }
+
+// fullQueue is the wait in the gateway's own network that counts as a load of 1. Behind a longer one, kernels send packets again and phones hedge.
+const fullQueue = 120 * time.Millisecond
+
+// networkLoad measures the queue in front of the gateway's sockets, which leaves its processors idle. Most nodes are late behind
+// such a queue, and so is even the nearest ledger replica. A longer route between zones spares the replica in the gateway's own.
+func (r *router) networkLoad() float64 {
+	lag := r.seats.lag()
+	if lag == 0 {
+		return 0
+	}
+	return float64(min(lag, r.ledger.QuickestVote())) / float64(fullQueue)
+}

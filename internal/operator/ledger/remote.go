@@ -53,6 +53,9 @@ type remote struct {
 	// ballots counts ballots, and votes their verdicts.
 	ballots, votes int
 	message        []byte
+	// trip is how long the latest vote took, which came at tripAt.
+	trip   time.Duration
+	tripAt time.Time
 }
 
 // A request is a spend that one replica was sent. An entry that only names an owner has no attempt.
@@ -200,6 +203,10 @@ func (r *remote) receive(b *link.Batch, p []byte, ballot *core.Ballot) error {
 	decided, otherRuns := r.waiting[:n], r.runs != ballot.Runs
 	r.waiting, r.ballots, r.votes = r.waiting[n:], r.ballots+1, r.votes+n
 	r.runs = ballot.Runs
+	if n > 0 {
+		r.tripAt = time.Now()
+		r.trip = r.tripAt.Sub(decided[n-1].sent)
+	}
 	r.mu.Unlock()
 	if otherRuns {
 		r.changed()
@@ -244,4 +251,18 @@ func (c *Client) Stalled() bool {
 		}
 	}
 	return true
+}
+
+// QuickestVote returns the shortest of the times that each replica took over its latest vote. It is 0 if none has voted for a second.
+func (c *Client) QuickestVote() (quickest time.Duration) {
+	for _, s := range c.known.Load().shards {
+		for _, r := range s.remotes {
+			r.mu.Lock()
+			if time.Since(r.tripAt) < time.Second && (quickest == 0 || r.trip < quickest) {
+				quickest = max(r.trip, 1)
+			}
+			r.mu.Unlock()
+		}
+	}
+	return quickest
 }

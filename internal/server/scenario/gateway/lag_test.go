@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/testkit/world"
@@ -89,6 +90,29 @@ func TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets(t *testing.T) {
 		}
 		if got := int(datagrams.Load()); got < 6*len(after) {
 			t.Errorf("with the queue gone, %d answers took only %d datagrams", len(after), got)
+		}
+	})
+}
+
+func TestAGatewayReportsItsOwnQueueAsLoadAndNoDistance(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 12, Node: `{"slots": 100}`}, func(w *bed) {
+		w.engine = echo
+		heaviest := func() (load float64) {
+			for range 20 {
+				w.askSteadily(100 * time.Millisecond)
+				load = max(load, hop.Load((*w.relay.notice.Load())[3]).Value())
+			}
+			return load
+		}
+		for seat := range attest.Seat(12) {
+			w.setDistance(seat, 150*time.Millisecond)
+		}
+		if load := heaviest(); load > 0 || w.gateway.Gauge("blindlot_gateway_lag_seconds") == 0 {
+			t.Errorf("far from its nodes, it has a load of %v, or no lag", load)
+		}
+		w.Net.LimitPackets(w.gateway.Name, 200)
+		if load := heaviest(); load < 1 {
+			t.Errorf("behind a queue, it has a load of %v", load)
 		}
 	})
 }
