@@ -118,7 +118,7 @@ func rollCallOf(t *testing.T, deadInThree, perTick int) (longestQueue, ticks, cu
 		pinged = 0
 		for i, l := range links {
 			pinged += int(min(l.echo.pings, 1))
-			if i%3 >= deadInThree && l.echo.pings > l.echo.pongs && !queued[l] {
+			if i%3 >= deadInThree && (i > 0 || ticks > 0) && l.echo.pings > l.echo.pongs && !queued[l] {
 				queue, queued[l] = append(queue, l), true
 			}
 		}
@@ -132,11 +132,14 @@ func rollCallOf(t *testing.T, deadInThree, perTick int) (longestQueue, ticks, cu
 }
 
 func TestARollCallGoesAsFastAsItsPongsComeBack(t *testing.T) {
-	if _, ticks, _ := rollCallOf(t, 1, 10_000); ticks > 9 {
+	if _, ticks, _ := rollCallOf(t, 1, 10_000); ticks > 13 {
 		t.Errorf("with no queue it took %d ticks", ticks)
 	}
 	if queue, ticks, _ := rollCallOf(t, 1, 40); queue > 300 || ticks > 100 {
 		t.Errorf("behind a narrow way, %d pongs waited at once, and it took %d ticks", queue, ticks)
+	}
+	if _, ticks, _ := rollCallOf(t, 0, 32); ticks < 1000 {
+		t.Error("probes that were only late brought a call of every link")
 	}
 	// The first stream would be given up at tick 4.
 	if _, _, at := rollCallOf(t, 3, 10_000); at == 0 || at > 3 {

@@ -8,13 +8,17 @@ package link
 const (
 	// The first panelSize links of a roll call are a random sample of them all, and are probed at once.
 	panelSize = 64
-	// Each later tick probes leastCalls more, and callsPerPong for each pong that came promptly in the last tick.
+	// The call goes on to the rest only once so many of those are silent. Probes that are merely late would otherwise
+	// bring one call after another, each of which makes more probes late.
+	leastSilent = 4
+	// Each tick then probes leastCalls more, and callsPerPong for each pong that came promptly in the last tick.
 	leastCalls, callsPerPong = 16, 3
 )
 
 // A rollCall is the watcher's, and uses its lock.
 type rollCall struct {
 	left       []*Link // that the call under way has yet to come to
+	sweeping   bool    // it has gone on beyond its panel
 	due        bool
 	restTicks  int  // until the next may begin
 	calledDeaf bool // the present silence of all links has had its call
@@ -24,14 +28,20 @@ type rollCall struct {
 func (w *Watcher) callRoll(r *round, probesLate, allLost bool) {
 	c := &w.roll
 	if c.restTicks--; allLost && !c.calledDeaf { // A call just before may have left out the links that had datagrams.
-		c.calledDeaf, c.restTicks, c.left = true, 0, nil
+		c.calledDeaf, c.restTicks, c.sweeping = true, 0, false
 	}
-	if c.due = (c.due || probesLate || allLost) && w.Lag() == 0 && len(c.left) == 0; w.Lag() > 0 {
+	if c.due = (c.due || probesLate || allLost) && w.Lag() == 0 && !c.sweeping; w.Lag() > 0 {
 		return
 	}
-	calls := leastCalls + callsPerPong*r.prompt
+	calls := 0
+	if c.sweeping {
+		calls = leastCalls + callsPerPong*r.prompt
+	} else if r.panelSilent >= leastSilent {
+		c.sweeping, calls = true, panelSize
+	}
 	if c.due && c.restTicks <= 0 {
 		c.due, c.restTicks, calls = false, int(w.patience.RollCall/w.patience.Tick), panelSize
+		c.left = make([]*Link, 0, len(w.links))
 		for l, s := range w.links { // A map's order is random.
 			s.inPanel = len(c.left) < panelSize && len(w.links) > panelSize
 			c.left = append(c.left, l)
@@ -47,6 +57,6 @@ func (w *Watcher) callRoll(r *round, probesLate, allLost bool) {
 		}
 	}
 	if len(c.left) == 0 {
-		c.left = nil
+		c.left, c.sweeping = nil, false
 	}
 }

@@ -100,7 +100,7 @@ type round struct {
 	batch                         Batch
 	overdueAfter                  time.Duration
 	overdue, sampled, sampledLate int
-	panelOverdue                  int
+	panelOverdue, panelSilent     int
 	prompt                        int // the roll call's pongs that came within a tick
 	heard                         bool
 	stuck                         bool // some probe has just been unanswered for sock.StuckAfter
@@ -185,6 +185,9 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 		if l.silentAt.Store(s.reads + 1); !s.silent {
 			s.silent = true
 			l.tellSilence()
+		}
+		if s.inPanel {
+			r.panelSilent++
 		}
 		l.abandon(&r.batch, r.Unanswered > 0 && s.unanswered >= r.Unanswered)
 	}
