@@ -50,10 +50,12 @@ func isProgram(entry fs.DirEntry) bool {
 // searchOpenFiles looks in the files that nodes opened for writing before their trap was set, deleted ones too.
 // Only root may list them.
 func (h *host) searchOpenFiles(ctx context.Context) (leaks []record.Record) {
+	searched := map[int]bool{} // Thin nodes share a process.
 	for _, p := range h.rig.Processes(ctx) {
-		if p.Seat == nil || !p.Running {
+		if p.Seat == nil || !p.Running || searched[p.PID] {
 			continue
 		}
+		searched[p.PID] = true
 		descriptors := fmt.Sprintf("/proc/%d/fd", p.PID)
 		entries, _ := os.ReadDir(descriptors) // none if it has ended
 		for _, entry := range entries {
