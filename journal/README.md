@@ -80,6 +80,8 @@ So are its paths and the names of its tests: older entries come from before the 
 - [wake-ups](wake-ups.md): Paying for wake-ups
 - [pace](pace.md): A phase for each answer, and what it costs
 - [strides](strides.md): Nodes that tick once in three steps
+- [idle-links](idle-links.md): A gateway of 10,000 nodes
+- [dead-connections](dead-connections.md): Connections that a firewall has dropped
 - [gateway-loops](gateway-loops.md): The gateway on loops
 - [own-queue](own-queue.md): A gateway that is itself behind
 - [datagrams](datagrams.md): Paced chunks as datagrams, and what is left of a node's cost
@@ -210,6 +212,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [drill-hosts](drill-hosts.md): One drill on many machines
 - [half-scale](half-scale.md): Half scale, with each role on its own hosts
 - [growth](growth.md): Open streams and uploads
+- [sittings](sittings.md): A zone cut, and twice the peak: the runs on many hosts
 - [full-scale](full-scale.md): The full scale
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [flaky-tests](flaky-tests.md): Tests that failed now and then, and the stages of CI

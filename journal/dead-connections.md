@@ -28,11 +28,11 @@ The fleet's simulation, with 15 open answers and 15 new questions from phones 60
 | 200 and 350 | 20 | 1.55 | 1.98 |
 | The same, counted from the fault, with a spender that probes after 300 ms and dials again at once | 36 | 1.5 | 2.25 |
 | A stalled ledger makes a deaf gateway ping all nodes, and spenders probe after 200 ms | 63 | 1.48 | 2.58, and otherwise 1.63 |
-| An earlier roll call does not put that one off: **ships** | RUNS |
+| An earlier roll call does not put that one off: **ships** | 140 | 1.46 | 1.66 |
 
 Links are back after about a second. The rest is the phones' own pause between tries, and their trips.
 
-REAL
+With real processes in network namespaces, and a firewall that passed only new connections, 99% of answers had no gap over 1.34 s, and 99% of first words came within 0.84 s. None of 689 questions failed, in one run. `3c689641` had 7 s and 5.6.
 
 ## Wrong guesses
 

@@ -45,14 +45,14 @@ The last row shows the noise: about a sixth. An earlier study had 0.18, 572 and 
 
 We had not seen the rechecks. Each link had a timer of 15 s, and 667 wake-ups a second were a third of what was left.
 
-Two walks remain. A roll call pings every quiet link, at most once a second and only while probes are late: that is how a lost zone's idle links are found before questions meet them. A scrape of the metrics reads every seat twice.
+Two walks remain. A roll call lists the links, at most once a second and only while probes are late, and [pings them all](sittings.md#the-zone-cut-on-one-machine) if some prove silent. That is how a lost zone's idle links are found before questions meet them. A scrape of the metrics reads every seat twice.
 
 ## Packets and wake-ups
 
 An answer takes 15 datagrams, and about 15 TCP segments on all of a gateway's links, acknowledgements included. The gateway wakes about twice for it, and so does a thin node, which shares its timers.
 With 10,000 nodes most questions find their link idle, and the watcher then pings it at its next tick. That is a write, a read and three packets, and 9% of the profile.
 
-SIDE
+`ping-with-request.patch` sends that ping in the request's own write. In its one run it saved 2,300 of 24,200 segments a second and no CPU, and the gateway woke 2.5 times an answer in place of 2.1, since the pongs no longer came together. It is not shipped.
 
 The datagrams are the pace, which is a promise to users. Two answers share one only if they share a node, a gateway and a tick, which at this size almost none do. So fewer, larger gateways are the lever that is left: a fleet of 24 has a node's streams on 24 links, not 200.
 

@@ -7,6 +7,6 @@
 // Several programs, with commas between them, share the processes of a role. That compares them
 // to about 2%, however the host's speed drifts.
 //
-// The patches are designs that were measured with it and not shipped. journal/pace.md, journal/datagrams.md and
-// journal/resuming.md have the figures.
+// The patches are designs that were measured with it and not shipped. journal/pace.md, journal/datagrams.md,
+// journal/resuming.md, journal/idle-links.md and journal/sittings.md have the figures. One patch only gives an old commit's drill thin nodes.
 package pacing
