@@ -32,8 +32,10 @@ So an answer's floor is about 300 µs with this protocol, and an idle gateway's 
 | Idle links rest, the census and distances follow events, idle pings are bounded, and dials that hang share a queue | 0.067 | 427 | 0.205 |
 | The rechecks of certificates share wake-ups | 0.046 | 431 | 0.180 |
 | The same, with `ping-with-request.patch`, which touches neither the first column nor the last | 0.054 | 457 | 0.206 |
+| Without that patch, and with the [changes for a zone cut](sittings.md): **ships** | 0.049 | 426 | 0.200 |
 
-The last row shows the noise: about a sixth. An earlier study had 0.18, 572 and 0.76 for the first.
+The fourth row shows the noise: about a sixth. An earlier study had 0.18, 572 and 0.76 for the first. Three more runs in turn gave 413 µs for what ships, 589 for `3c689641`, and 456.
+The rig's p99 wait was 34 and 31 ms for `3c689641`, and 102, 32 and 56 for what ships. The two middle builds had 441 and 838 while tests ran on the same cores. The rig shares its cores with 10,000 nodes, and we did not trace that spread.
 
 | Part of the second row | Was, of the profile | What it does now |
 |---|---|---|
