@@ -74,6 +74,23 @@ An admitted question also costs more than before the overload, since its `Prepar
 **What limits the wait.** Where all roles share full cores, each of a question's dozen hops waits for one. On three cores, a relay's lag of 10 ms gave a flat goodput of 840 to 950 a second, at a p99 of 315 to 354 ms.
 A lower limit buys wait with goodput, and both already miss. At 4,000 a second on 20 cores the fabric takes 14.5 of them, about 35 threads wait for one, and next to nothing is refused. So that row needs less CPU an answer, and no admission can give it.
 
+## The workloads
+
+Each ran unchanged, once unless the row says otherwise, on eight cores of a busy guest. Those of surges had `--probes 0.1`.
+
+| Workload | Verdict |
+|---|---|
+| `attacks-in-overload`, `busy-nodes`, `dead-relays`, `rollout`, `faults`, `departures` | Passed |
+| `surge`, `faults-in-overload`, `three-surges`, `busy-devices`, `overload`, `short`, `chats` | Passed before the last change to the haste. The first two also passed on a draft. `overload` had a goodput of 0.89, and refusals of 103 ms, and passed again afterwards |
+| `surge`, with the phones and nodes of `3c689641`, and this admission patched into its relays and gateways | Passed. None ended as `offline` |
+| `mobile` | Failed, with 101 and 156 ms for limits of 90 and 150, while unit tests ran on its cores. Passed without them, with 85 and 145 |
+| `zone-loss`, which has no scale under `one_machine` | **Failed** its waits, with 1,202 and 983 ms, and no question failed. The cores were full before the cut, with a p99 of 360 to 720 ms, so it needs a run on 32 |
+
+**On one core at 13 times the load, the draft answered about 80 a second,** where [earlier versions](admission.md#on-one-core-at-thirteen-times-the-load) had 136 to 246 with other drills. The relays sat at their least rate, and refusing took their share of the core. We made no run of the old code beside it.
+
+**The drill's phones** shed nothing in any run of `knee.json`, which gets a process for each 3,000 questions that can be open. One process of light phones carries about 1,100 questions a second, and sheds beyond that whatever cores are idle.
+A second processor for a late one gained 4%, and was dropped. The cure is more `--shares`.
+
 ## Wrong guesses
 
 - **That a burst can afford every TCP handshake.** Once hellos wait 150 ms, cold phones all dial TCP. With 2,200 such handshakes a second the loop went 400 ms without a turn, which sent more phones to TCP.
