@@ -28,3 +28,18 @@ Since the answer needs nothing of the node's wrapper, `--programs` runs a releas
 Seven in ten answers are those of `peak.json`, with a median of 140 tokens. Three in ten reason, with a median of 792 and a cap of 12,600. At 50 tokens a second that is about 12 s an answer,
 and 700,000 open streams at 60,000 a second. Four in five turns go on, after 1.2 s at the median, as in a loop of tools. A turn adds about 7 KB, so later turns near 25 KB once the chats have aged.
 People's gaps of minutes are capped at one, or no chat would have a later turn within the run. Reasoning is played as text, so it goes back with the history, which a real app would not send.
+
+## Figures
+
+`experiments/model/cut.py` played 8 nodes at 55 chats a second, half of them from light phones, on 20 cores of a guest whose other 12 played another drill. Every answer was right.
+
+| Run | Warm p99 with no link, ms | Later turn's p99 at 60 ms | A chunk's p99 | Control's p99 | µs an answer: node | Relay | Gateway | All roles |
+|---|---|---|---|---|---|---|---|---|
+| Quiet | 17.5 | 49.7 | 316 | 6.0 | 6,617 | 3,670 | 1,918 | 15,910 |
+| The guest's cores waited 916 s for their host | 117 | 105 | 356 | 39 | 8,837 | 4,928 | 3,160 | 22,790 |
+
+**The comparison with `3c689641` failed.** All three of its runs, and the third of this version, were ended at a limit of 125 s, and left no report. The likely cause is a long answer that began just as the phones were told to leave, which can hold a cut up for 80 s more.
+Give it 200 s. The only pair is two runs of 20 s on three overloaded cores, with answers capped at 300 tokens: the node took 20,500 µs an answer on `3c689641`, and 10,700 with paced reads.
+
+The node is the largest part. In a profile at 150 open answers a node, reading the server's stream was 41% of its time, the pacing wheel 16%, and the runtime's monitor thread 10%. System calls were 31%.
+A chunk's oldest token was 316 ms old at p99, which is two paces. It was 210 ms in a run of `small`. The cause has not been traced.

@@ -40,3 +40,20 @@ and excuses by the work done, which is the batch over the time. Slowness never r
 In 200 random pools of 100 seats at each of five loads, from idle to a million tokens, a GPU at half speed was missed at most twice. No sound one was taken for slow, with any batch from none to 1.7 million tokens.
 A rested GPU is idle, and need only beat its busy peers to return. So at high load a slow GPU returns and relapses, and the doubling bounds what that costs.
 All of this rests on the simulation's constants. No real GPU has been timed.
+
+## The drill
+
+`experiments/model/cut.py` played `slow-seats.json` on 100 nodes at 500 questions a second, on 12 cores of a guest whose other 20 played another drill. Two nodes stuttered from 15 s on.
+A build that rests no seat ran in turn with the real one. The figures are the warm p99 over that of the first 15 s.
+
+| Build | Sound p99, ms | First 20 s of the stutter | Its last 15 s | Rested after | Control's p99, ms |
+|---|---|---|---|---|---|
+| Rests | 18.1 | 1.35 | **0.78** | 23 s | 7.0 |
+| Rests | 17.3 | 1.17 | **1.00** | 23 s | 7.3 |
+| Rests none | 17.5 | 1.16 | 1.63 | | 7.2 |
+| Rests, on a starved guest | 314 | 0.75 | 0.22 | **Not within 45 s** | 38 |
+| Rests none, on a starved guest | 126 | 0.47 | 0.52 | | 16 |
+
+The third run that rested none shed questions, and gives no figure. No run had a redraw, and none that rested took a sound seat for slow. Both seats were back 23 s after the stutter's end.
+In the first three runs the guest's cores waited 490 to 1,160 s for their host. Every node is then late, and a stutter is no outlier. The same happened on three overloaded cores with 50 nodes.
+The windows are short: the whole of the second quiet run had a p99 of 35 ms, from a stall outside them. The workload has not been played at its full length.
