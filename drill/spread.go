@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"larchmere.example/blindlot/drill/workload"
 	"larchmere.example/blindlot/internal/base/config"
@@ -191,10 +192,13 @@ func Play(ctx context.Context, dir, name, out string, opts Options) error {
 
 // keepLogs copies the end of each server's log beside the summary.
 func (h *host) keepLogs() error {
-	const tail = 16 << 10
 	logs := filepath.Join(h.folder, "logs")
 	entries, _ := os.ReadDir(logs) // none if no server ran here
 	for _, entry := range entries {
+		tail := 16 << 10
+		if strings.HasPrefix(entry.Name(), "log-") {
+			tail = 1 << 20 // so that a rollout's progress does not crowd out the changes of leader
+		}
 		data, err := os.ReadFile(filepath.Join(logs, entry.Name()))
 		if err == nil {
 			err = os.WriteFile(filepath.Join(h.out, entry.Name()), data[max(len(data)-tail, 0):], 0o644)
