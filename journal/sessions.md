@@ -78,13 +78,13 @@ The rig ran at a raised priority, since other work shared those cores. Relays' p
 | | Aim | Seen |
 |---|---|---|
 | Needless terms | 0 | No follower gave up on a leader that ran. There were 11 terms for the ten faults, since one election split its vote |
-| The leader at rest | 0.25 cores; 300 MB | 0.27 and 288 MB before the first fault, and 0.26 in two other runs. 0.27 to 0.29 for later leaders. Up to 325 MB for some seconds after taking over |
+| The leader at rest | 0.25 cores; 300 MB | 0.27 and 288 MB before the first fault, and 0.26, 0.26 and 0.29 in other runs. 0.27 to 0.29 for later leaders. Up to 325 MB for some seconds after taking over |
 | A leader that had been restarted by hand | | 0.34 to 0.41 cores. The rig's supervisor asked it for its metrics without pause, and each gauge walked the fleet, which took 0.1 cores. They now share one walk |
 | From the fault until a new leader acts | 2 s | 1.1 to 1.7 s, or 0.5 and 0.8 s after a stop. Each knew all 10,006 seats |
 | Connections accepted in the 30 s after a pause | No platform's | 48 and 62, against 30 to 35 in any other 30 s |
 | Places fetched | | None |
 | Doubts in the 15 s after a kill or a stop | 0 | 0, all eight times |
-| Doubts after a pause | 0 | 4 and 12 for each gateway. We think that the paused leader gave them as it woke, with heartbeats unread |
+| Doubts after a pause | 0 | 4 and 12 for each gateway. We think that the paused leader gave them as it woke, with heartbeats unread. We tried holding doubts back for one step after a late one. Of four more pauses, three then brought none, and one 20 for each gateway, so that is not shown to help and is left out |
 | Doubts at other times | | Five bursts, of up to 72 for each gateway. The one that we traced fell within collections of the simulators' own garbage, which take over a second |
 | Seats taken out | 0 | 0 |
 
@@ -106,3 +106,4 @@ Runs that failed:
 - **In a rollout the simulators are the limit.** Their mirrors verify 500 manifests a second. They fell seconds behind, gateways were told to doubt the late seats, and towards the end the namespace accepted 460 connections a second. We did not find whose those were. No run at rest showed them.
 - **The leader's 0.26 cores** are mostly the kernel (30%), collections (20%), the gateways' polls over HTTP/2 (20%, their share of the kernel included), and JSON. Certificates are 42 MB of its heap, and `crypto/tls` has no way to drop them.
 - **No run had real distance, disks or 10,000 processes.** `scripts/sitting` has that run as `platforms-full`.
+  Its rehearsal, with 60 seats on 15 network namespaces and no delay, answered 20,770 questions with no error, and the new leader knew all 60.
