@@ -120,8 +120,7 @@ func (t *tally) query() tallyQuery {
 }
 
 // report takes in a query's counts. It says what this issuer knows to be signed of an account's day, and of one request.
-func (q *quota) report(query tallyQuery) tallyReply {
-	reply := tallyReply{Keeps: true}
+func (q *quota) report(query tallyQuery) (reply tallyReply) {
 	q.with(query.Number, query.Day, func(h *holding) {
 		h.Totals.add(totals{SignedByAll: query.SignedByAll})
 		for issuer, signed := range query.Counts {

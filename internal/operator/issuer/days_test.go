@@ -86,11 +86,13 @@ func simulate(t *testing.T, test func(f *fleet, quota int)) {
 
 func newFleet(t *testing.T, quota int) *fleet { return newFleetOf(t, 3, quota) }
 
+func zoneOf(issuer int) string { return fmt.Sprint("zone-", issuer%3) }
+
 func newFleetOf(t *testing.T, issuers, quota int) *fleet {
 	f := &fleet{t: t, began: time.Now(), jwt: must(account.NewMinter([32]byte{2}).Mint("ada", time.Now().Add(100*day)))}
 	var all []serve.Endpoint
 	for i := range issuers {
-		all = append(all, serve.Endpoint{Name: fmt.Sprint(i), Addr: fmt.Sprint("issuer:", i)})
+		all = append(all, serve.Endpoint{Name: fmt.Sprint(i), Zone: zoneOf(i), Addr: fmt.Sprint("issuer:", i)})
 	}
 	for i := range issuers {
 		others := func() []serve.Endpoint { return slices.Concat(all[i+1:], all[:i]) }

@@ -11,26 +11,56 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
-// Each account's day puts all issuers in an order, and a request is told to the first two of its issuer's peers. So the first two of
-// all issuers, the day's keepers, hear of every request, and a request costs the same however many issuers there are.
+// Each account's day puts all issuers in an order. Its keepers are the first of them, and the first in another zone. An issuer applies
+// that rule to its peers, so both keepers hear of every request, and a request costs the same however many issuers there are.
 const (
 	keepers = 2
 	// inTouchFor is how long a peer's reply shows that it can reach this issuer.
 	inTouchFor = time.Second
+	// aloneFor is how long an issuer that could reach no peer has them all ask it. That outlasts a phone's visit.
+	aloneFor = time.Minute
 )
 
-// contacts knows which peers are in touch. It is safe for concurrent use.
+// contacts knows which peers are in touch, and whether this issuer is. It is safe for concurrent use.
 type contacts struct {
-	// last has, by a peer's name, when the latest call began that it answered as a keeper.
-	last sync.Map
+	mu sync.Mutex
+	// last has, by a peer's name, when a call began that it answered as a keeper.
+	last map[string]time.Time
+	// heard is when any peer last replied, and alone when a call last failed with none heard for inTouchFor.
+	heard, alone time.Time
 }
 
-func (c *contacts) note(peer string, called time.Time) { c.last.Store(peer, called) }
+// note takes in the outcome of a call.
+func (c *contacts) note(reply tallyReply, called time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !reply.heard {
+		if time.Since(c.heard) >= inTouchFor {
+			c.alone = time.Now()
+		}
+		return
+	}
+	if c.last == nil {
+		c.last = map[string]time.Time{}
+	}
+	if c.heard = time.Now(); reply.Keeps {
+		c.last[reply.from] = called
+	} else {
+		delete(c.last, reply.from)
+	}
+}
 
 func (c *contacts) inTouch(peer string) bool {
-	last, _ := c.last.Load(peer)
-	called, _ := last.(time.Time)
-	return time.Since(called) < inTouchFor
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.last[peer]) < inTouchFor
+}
+
+// wasAlone reports whether this issuer may lately have signed requests of which no keeper has heard.
+func (c *contacts) wasAlone() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.alone) < aloneFor
 }
 
 // toAsk picks, from all peers, those that must hear of a request, in the day's order: the first two that are in touch, and all that are not.
@@ -43,6 +73,10 @@ func (c *contacts) toAsk(all []serve.Endpoint, day dayID) []serve.Endpoint {
 	}
 	all = slices.Clone(all)
 	slices.SortFunc(all, func(a, b serve.Endpoint) int { return cmp.Compare(ranks[a.Name], ranks[b.Name]) })
+	if i := slices.IndexFunc(all, func(peer serve.Endpoint) bool { return peer.Zone != all[0].Zone }); i > 1 {
+		second := all[i]
+		all = slices.Insert(slices.Delete(all, i, i+1), 1, second)
+	}
 	inTouch := 0
 	return slices.DeleteFunc(all, func(peer serve.Endpoint) bool {
 		if !c.inTouch(peer.Name) {
@@ -87,6 +121,16 @@ func (b *book) kept(id shortID) counts {
 		found.raise(issuer, accounts[id])
 	}
 	return found
+}
+
+// recall goes on from what the keepers know that this issuer has signed of an account's day, which is more than its book says after
+// a crash. A bequest that has yet to be won may hold those same tokens, and will add them.
+func (q *quota) recall(t *tally, signed uint32) {
+	q.with(t.number, t.day, func(h *holding) {
+		if q.inherited == nil {
+			h.Totals.Signed = max(h.Totals.Signed, signed)
+		}
+	})
 }
 
 // An asker is an issuer that has asked about a request, and so may be at work on it.

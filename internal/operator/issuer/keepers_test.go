@@ -21,8 +21,8 @@ import (
 type busyFleet struct {
 	*fleet
 	calls atomic.Int32
-	// away has the issuers that can neither call nor be called.
-	away sync.Map
+	// away has the issuers that can neither call nor be called, and mute those that cannot call.
+	away, mute sync.Map
 	// order has the issuers as ada's day ranks them.
 	order []int
 }
@@ -34,6 +34,9 @@ type busyLink struct {
 
 func (l busyLink) RoundTrip(r *http.Request) (*http.Response, error) {
 	l.calls.Add(1)
+	if _, mute := l.mute.Load(l.from); mute {
+		return nil, errors.New("no way out")
+	}
 	for _, end := range []int{l.from, int(r.URL.Port()[0] - '0')} {
 		if _, away := l.away.Load(end); away {
 			return nil, errors.New("cut off")
@@ -48,7 +51,7 @@ func newBusyFleet(t *testing.T, quota int) *busyFleet {
 		s.peers.client = &http.Client{Transport: busyLink{f, i}}
 		go s.repeatQueries(t.Context())
 	}
-	all, today := append(f.issuers[0].peers.list(), serve.Endpoint{Name: "0"}), must(quotaEpoch(f.latest(), time.Now()))
+	all, today := append(f.issuers[0].peers.list(), serve.Endpoint{Name: "0", Zone: zoneOf(0)}), must(quotaEpoch(f.latest(), time.Now()))
 	for _, issuer := range new(contacts).toAsk(all, dayOf(ada.ID, today.Number)) {
 		f.order = append(f.order, int(issuer.Name[0]-'0'))
 	}
@@ -63,6 +66,14 @@ func (f *busyFleet) pass(d time.Duration) {
 		must(f.sign(i, account.Account{ID: account.ID(fmt.Sprint(i, time.Now()))}, f.request(1)))
 	}
 	f.calls.Store(0)
+}
+
+// crash has the issuer of a rank forget its books.
+func (f *busyFleet) crash(rank int) {
+	q := f.issuers[f.order[rank]].quota
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	clear(q.books)
 }
 
 func (f *busyFleet) request(tokens int) []byte {
@@ -161,10 +172,7 @@ func TestCountsOutliveBothKeepersInTurn(t *testing.T) {
 		f := newBusyFleet(t, 100)
 		f.expect(8, f.request(8), 92)
 		for keeper := range keepers {
-			q := f.issuers[f.order[keeper]].quota
-			q.mu.Lock()
-			clear(q.books) // as in a crash
-			q.mu.Unlock()
+			f.crash(keeper)
 			f.expect(7-keeper, f.request(1), 91-keeper)
 		}
 	})
@@ -184,5 +192,73 @@ func TestABequestThatAnotherIssuerTakesOverIsCountedOnce(t *testing.T) {
 		if _, err := f.sign(f.order[6], ada, f.request(2)); !errors.Is(err, problem.QuotaExceeded) {
 			t.Errorf("got %v", err)
 		}
+	})
+}
+
+func TestARepeatIsFreeAfterTheLossOfAnyZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBusyFleet(t, 100)
+		for n := range 27 {
+			who, request, signer := account.Account{ID: account.ID(fmt.Sprint("user ", n))}, f.request(1), n%9
+			must(f.sign(signer, who, request))
+			for i := range f.issuers {
+				if zoneOf(i) == zoneOf(signer) {
+					f.away.Store(i, true)
+				}
+			}
+			must(f.sign((signer+1)%9, who, request))
+			f.away.Clear()
+			if left := must(f.sign((signer+1)%9, who, f.request(1))); left != 98 {
+				t.Errorf("%s has %d left", who.ID, left)
+			}
+		}
+	})
+}
+
+// Its config may have old addresses, or a firewall may work one way.
+func TestARepeatIsFreeIfItsSignerCanBeCalledButCannotCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBusyFleet(t, 100)
+		f.mute.Store(f.order[8], true)
+		f.pass(inTouchFor)
+		f.pass(inTouchFor)
+		request := f.request(8)
+		f.expect(8, request, 92)
+		f.expect(7, request, 92)
+		f.mute.Clear()
+		f.pass(2 * inTouchFor)
+		f.expect(6, request, 92)
+		f.pass(aloneFor)
+		f.pass(0)
+		if f.expect(5, f.request(1), 91); f.calls.Load() != 2*keepers {
+			t.Errorf("a request still makes %d calls", f.calls.Load())
+		}
+	})
+}
+
+func TestAnIssuerThatHasCrashedCountsOnFromWhatItsKeepersKnow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBusyFleet(t, 100)
+		f.expect(8, f.request(8), 92)
+		f.crash(8)
+		f.expect(8, f.request(3), 89)
+		f.expect(8, f.request(3), 86)
+		f.expect(7, f.request(1), 85)
+	})
+}
+
+func TestAnIssuerThatHasYetToWinItsBequestIsCountedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, dir := newBusyFleet(t, 100), t.TempDir()
+		f.expect(8, f.request(8), 92)
+		s := f.issuers[f.order[8]]
+		must(0, s.quota.bequeath(dir))
+		s.quota.mu.Lock()
+		s.quota.stopped = false
+		s.quota.mu.Unlock()
+		f.crash(8)
+		s.quota.inherit(dir)
+		must(s.survey(t.Context(), s.quota.tally(s.quota.inherited.Day, ada), requestID{})) // as when the ledger has not answered
+		f.expect(8, f.request(1), 91)
 	})
 }

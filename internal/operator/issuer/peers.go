@@ -56,7 +56,8 @@ type tallyReply struct {
 	// Granted is what the sender signed for the request, and UnderWay says that it has yet to finish.
 	Granted  []int `json:"granted,omitempty"`
 	UnderWay bool  `json:"under_way,omitempty"`
-	// Keeps says that the sender keeps Counts and Askers, which an issuer of 3c689641 does not.
+	// Keeps says that the sender keeps Counts and Askers, and tells the keepers what it signs. Any other peer is asked about every
+	// request: one of 3c689641, or one that has lately been able to call nobody.
 	Keeps  bool   `json:"keeps,omitempty"`
 	Counts counts `json:"counts,omitempty"`
 	// Askers are the other issuers that have asked about the request.
@@ -144,13 +145,14 @@ func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, erro
 		return tallyReply{}, err
 	}
 	s.quota.claimInherited(ctx, today)
-	switch {
-	case query.Granted != nil && query.Daily > 0:
+	if query.Granted != nil && query.Daily > 0 {
 		s.quota.tallyOf(query.Number, tallyID{query.Day, query.Daily}).begin(query.Request)(query.Granted)
 		query.Request = requestID{} // this is no repeat
-		return s.quota.report(query), nil
-	case query.Want == 0:
-		return s.quota.report(query), nil
+	}
+	if query.Want == 0 {
+		reply := s.quota.report(query)
+		reply.Keeps = !s.contacts.wasAlone()
+		return reply, nil
 	}
 	epoch, open := m.LedgerEpoch(manifest.Quota, query.Number)
 	if !open && query.Number+1 == today.Number {

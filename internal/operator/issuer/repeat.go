@@ -115,6 +115,7 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 			}
 		}
 		found.whole = s.askBriefly(ctx, found.asked, query, add)
+		s.quota.recall(t, found.counts[s.quota.name])
 		own := s.quota.report(query)
 		own.from = s.quota.name
 		add(own)
@@ -136,10 +137,11 @@ func (s *server) survey(ctx context.Context, t *tally, id requestID) (survey, er
 func (s *server) askBriefly(ctx context.Context, list []serve.Endpoint, query tallyQuery, got func(tallyReply)) (all bool) {
 	all = list != nil
 	called, limit := time.Now(), time.After(surveyWait)
+	if list == nil {
+		s.contacts.note(tallyReply{}, called)
+	}
 	replies := s.peers.ask(ctx, list, query, func(peer serve.Endpoint, reply tallyReply) {
-		if reply.Keeps {
-			s.contacts.note(peer.Name, called)
-		} else if !reply.heard && query.Counts != nil && slices.Index(list, peer) < keepers {
+		if s.contacts.note(reply, called); !reply.heard && query.Counts != nil && slices.Index(list, peer) < keepers {
 			s.unanswered.add(peer.Name, &tallyQuery{Number: query.Number, Day: query.Day, Daily: query.Daily, Counts: query.Counts})
 		}
 	})

@@ -3,6 +3,7 @@ package issuer
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,7 +13,7 @@ import (
 
 // In each, ada has had 1 token of a quota of 10. Only the second version knows of the rest of that slot.
 func TestEachVersionOfTheCreditFileStillOpens(t *testing.T) {
-	for version, want := range map[string]int{"v1": 9, "v2": 15} {
+	for version, want := range map[string]int{"v1": 9, "v2": 15, "v2-keepers": 15} {
 		dir, l := t.TempDir(), new(memoryLedger)
 		must(0, os.CopyFS(dir, os.DirFS("testdata/"+version)))
 		must(0, l.Claim(t.Context(), someDay, dayOf(ada.ID, someDay.Number).slot(0), nil))
@@ -21,6 +22,18 @@ func TestEachVersionOfTheCreditFileStillOpens(t *testing.T) {
 		if got := drain(t, slots, q); got != want {
 			t.Errorf("%s gave %d tokens, want %d", version, got, want)
 		}
+	}
+}
+
+// The file is issuer-1's, which signed 1 token and was told that issuer-2 had signed 5. Its version stays 2, so that 3c689641 opens it.
+func TestACreditFileWithCountsStaysReadable(t *testing.T) {
+	dir, q := t.TempDir(), newQuota(new(memoryLedger), slotSize)
+	must(0, os.CopyFS(dir, os.DirFS("testdata/v2-keepers")))
+	q.name = "issuer-3"
+	q.inherit(dir)
+	q.claimInherited(t.Context(), someDay)
+	if got := q.report(q.tally(someDay.Number, ada).query()); got.Charged != 0 || !maps.Equal(got.Counts, counts{"issuer-1": 1, "issuer-2": 5}) {
+		t.Errorf("got %+v", got)
 	}
 }
 
