@@ -20,11 +20,15 @@ type tcpConn struct {
 	http     *http.ClientConn
 	// arrived is Options.Arrived of the request that it carries.
 	arrived atomic.Pointer[func(int)]
+	// reading holds a value while the socket is being read, and ended is closed once net/http has given the connection up.
+	reading, ended chan struct{}
 }
 
 // Read is the socket's, below TLS.
 func (c *tcpConn) Read(p []byte) (int, error) {
+	c.reading <- struct{}{}
 	n, err := c.Conn.Read(p)
+	isDone(c.reading) // which takes the value back, unless a response's end has
 	if arrived := c.arrived.Load(); n > 0 && arrived != nil && *arrived != nil {
 		(*arrived)(n)
 	}
@@ -37,6 +41,8 @@ func (t *Transport) openTCP(ctx context.Context, c *Conn, to target, socket net.
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
 	tcp, standard := c.tcp, NewStandard(nil)
+	tcp.reading, tcp.ended = make(chan struct{}, 1), make(chan struct{})
+	end := sync.OnceFunc(func() { close(tcp.ended) })
 	standard.Proxy, standard.MaxResponseHeaderBytes = http.ProxyURL(to.proxy), maxHead
 	standard.TLSClientConfig = tcp.sessions.tlsConfig(t, c, to.host, nil)
 	if to.relay && t.hasTicket(to.host) {
@@ -69,6 +75,7 @@ func (t *Transport) openTCP(ctx context.Context, c *Conn, to target, socket net.
 	tcp.http.SetStateHook(func(conn *http.ClientConn) {
 		if conn.Err() != nil {
 			c.retire()
+			end()
 		}
 	})
 	return nil
@@ -89,6 +96,9 @@ func (c *Conn) overTCP(r *request) (*http.Response, error) {
 			err = unanswered{err}
 		}
 		return nil, err
+	case resp.StatusCode == http.StatusSwitchingProtocols:
+		body.end(false)
+		return nil, errUpgraded
 	case resp.Close:
 		c.retire()
 	}
@@ -124,6 +134,11 @@ func (b *tcpBody) end(whole bool) {
 	b.ended.Do(func() {
 		if b.conn.tcp.arrived.Store(nil); !whole {
 			b.conn.Close()
+		} else {
+			select { // net/http reads the socket again only if no bytes have followed the response. Those would pass for the next one.
+			case <-b.conn.tcp.reading:
+			case <-b.conn.tcp.ended:
+			}
 		}
 		b.conn.leave()
 	})

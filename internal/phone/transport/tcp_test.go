@@ -8,10 +8,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +22,7 @@ import (
 
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/testkit/fronttest"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/timing"
@@ -191,30 +194,35 @@ func TestABodyIsClosedOnceAndItsFaultsAreReported(t *testing.T) {
 		r.Echo(t)
 		u := r.URL(outer.Path)
 		errDisk := errors.New("disk")
-		for name, c := range map[string]struct {
-			body   io.Reader
-			length int64
-			scheme string
-			want   string
-		}{
-			"good":      {body: strings.NewReader("abc"), length: 3},
-			"short":     {body: strings.NewReader("abc"), length: 4, want: "stated 4 bytes"},
-			"long":      {body: strings.NewReader("abc"), length: 2, want: "stated 2 bytes"},
-			"failing":   {body: iotest.ErrReader(errDisk), length: 3, want: "disk"},
-			"no length": {body: strings.NewReader("abc"), want: "no stated length"},
-			"not https": {body: strings.NewReader("abc"), scheme: "http", want: "not an https URL"},
-		} {
-			body := &closeCounter{Reader: c.body}
-			req := post(t.Context(), u, body, urgent)
-			req.ContentLength = c.length
-			if c.scheme != "" {
-				req.URL.Scheme = c.scheme
+		for _, o := range []Options{urgent, {}} {
+			for name, c := range map[string]struct {
+				body   io.Reader
+				length int64
+				scheme string
+				want   string
+			}{
+				"good":      {body: strings.NewReader("abc"), length: 3},
+				"short":     {body: strings.NewReader("abc"), length: 4, want: "stated 4 bytes|ContentLength=4 with"},
+				"long":      {body: strings.NewReader("abc"), length: 2, want: "stated 2 bytes"},
+				"failing":   {body: iotest.ErrReader(errDisk), length: 3, want: "disk"},
+				"no length": {body: strings.NewReader("abc"), want: "no stated length"},
+				"not https": {body: strings.NewReader("abc"), scheme: "http", want: "not an https URL"},
+			} {
+				if name == "long" && !o.Urgent {
+					continue // net/http sends the stated bytes before it looks for more, so the response may come first.
+				}
+				body := &closeCounter{Reader: c.body}
+				req := post(t.Context(), u, body, o)
+				req.ContentLength = c.length
+				if c.scheme != "" {
+					req.URL.Scheme = c.scheme
+				}
+				got := p.try(req)
+				if (got.err == nil) != (c.want == "") || got.err != nil && !regexp.MustCompile(c.want).MatchString(got.err.Error()) {
+					t.Errorf("%s, urgent %v: %v", name, o.Urgent, got.err)
+				}
+				eventually(t, func() bool { return body.closed.Load() == 1 })
 			}
-			got := p.try(req)
-			if (got.err == nil) != (c.want == "") || got.err != nil && !strings.Contains(got.err.Error(), c.want) {
-				t.Errorf("%s: %v", name, got.err)
-			}
-			eventually(t, func() bool { return body.closed.Load() == 1 })
 		}
 	})
 }
@@ -292,6 +300,20 @@ func finalBody(sent string) []byte {
 	}
 }
 
+// net/http would hand over the socket, and no longer end a read of it when the request is given up.
+func TestAServerCannotSwitchProtocols(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		_, p, u := stock(t, nil, func(w http.ResponseWriter, _ *http.Request) {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			defer conn.Close()
+			io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: other\r\n\r\n")
+		})
+		if got := p.try(get(t.Context(), u, Options{})); !errors.Is(got.err, errUpgraded) || p.Connected(u) {
+			t.Errorf("got %v", got.err)
+		}
+	})
+}
+
 func TestBytesAfterAResponseAreNotTakenForTheNext(t *testing.T) {
 	simhost.Run(t, func(t *testing.T) {
 		conns := make(chan net.Conn, 2)
@@ -302,9 +324,28 @@ func TestBytesAfterAResponseAreNotTakenForTheNext(t *testing.T) {
 		})
 		for range 2 {
 			p.try(get(t.Context(), u, Options{})).want(t, []byte("a"))
-			time.Sleep(time.Millisecond) // the connection comes to rest
 			defer (<-conns).Close()
 		}
+	})
+}
+
+// A writerFunc is an io.Writer.
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(p []byte) (int, error) { f(p); return len(p), nil }
+
+func TestKnownIssueBytesAfterAResponseReachTheStandardLogger(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		var logged atomic.Bool
+		defer log.SetOutput(log.Writer())
+		log.SetOutput(writerFunc(func(line []byte) { logged.CompareAndSwap(false, strings.Contains(string(line), "a server's words")) }))
+		_, p, u := stock(t, nil, func(w http.ResponseWriter, _ *http.Request) {
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			defer conn.Close()
+			io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\na server's words")
+		})
+		p.try(get(t.Context(), u, Options{})).want(t, nil)
+		known.Issue(t, logged.Load(), "net/http logs what follows a response")
 	})
 }
 

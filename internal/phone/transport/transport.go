@@ -139,11 +139,8 @@ func (t *Transport) targetOf(req *http.Request) (target, error) {
 }
 
 func addrOf(u *url.URL) string {
-	switch {
-	case u.Port() != "":
+	if u.Port() != "" {
 		return u.Host
-	case u.Scheme == "http":
-		return net.JoinHostPort(u.Hostname(), "80")
 	}
 	return net.JoinHostPort(u.Hostname(), "443")
 }
