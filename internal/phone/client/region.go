@@ -53,7 +53,7 @@ func (r *run) probe(p call.Probe) {
 		if toGateway == nil {
 			return
 		}
-		result := c.fetchAside(ctx, toGateway, func(context.Context, *call.Offer) {}).do(ctx)
+		result := c.fetchAside(ctx, toGateway, func(context.Context, *call.Offer) {}).doAside(ctx)
 		needsTokens, refiller := false, c.refiller(p.Region.Home)
 		_ = c.change(ctx, nil, func(now call.Time, st *device.State) { needsTokens = c.device.Regain(now, st, p, toGateway, result) }) // or the next probe does it
 		if needsTokens && refiller.Manifest() != nil {

@@ -94,7 +94,7 @@ func (r *run) aside(request *call.Request, limit time.Duration, received func(co
 			}
 			close(elseDone)
 		})
-		f := x.do(ctx).Fault
+		f := x.doAside(ctx).Fault
 		if unsent := doubt.Stop(); f != nil && f.Cause < question.Seat {
 			if unsent {
 				doubt.Reset(0)
@@ -109,4 +109,12 @@ func (c *Client) fetchAside(ctx context.Context, request *call.Request, received
 	x := c.newFetch(request)
 	x.heard, x.received = func() {}, func(_ []seal.Chunk, o *call.Offer) { received(ctx, o) }
 	return x
+}
+
+// doAside is do for a request that no question will repeat. It goes once more if its connection proves useless.
+func (x *fetch) doAside(ctx context.Context) call.Result {
+	if result := x.do(ctx); result.Fault == nil || !result.Fault.Replaced {
+		return result
+	}
+	return x.do(ctx)
 }
