@@ -28,6 +28,19 @@ Three details came from asking what a single fault would now cost.
 
 One wrong turn: at first a stock client's request also waited for the keepers before its reply. The simulation then saw a 429 overtake the reply with the last tokens, in all six schedules. Such a request leaves no receipt, so nothing waits for it now.
 
+## What a second reader found
+
+Each has a test that failed before its fix.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| The loss of the signer's zone, when both keepers were there too | A repeat was charged again | The second keeper is the first issuer in another zone |
+| An issuer can be called, but can call nobody | It counted as in touch, so nobody asked it, and a repeat was charged again | Once a call fails with no peer heard for a second, its replies have it asked about every request for a minute |
+| An issuer crashes, and counts from zero | Keepers merge by the larger count, so what it signed next went uncounted, and `left` was too high | It goes on from the keepers' count, unless a stored book may yet add the same tokens |
+
+Seven real issuers of `3c689641` were then upgraded one at a time, and one went back in between. 39 accounts asked them at random, and seven requests in eight were repeated.
+Each account got exactly its quota of 40. No `left` was too low, so no repeat was charged, and 27 of 492 were too high. The `credit` file keeps its version, and `3c689641` opens one with counts.
+
 ## What it gains
 
 `experiments/cpu/cuts.py peak:2400:80:15`, on a quiet 32-core EPYC guest that signs at the AVX2 kernel's speed, with `Issuers: 9` put into the drill's topology for the second column. The commits ran in turn. Figures are the issuers' µs an answer.
@@ -43,5 +56,6 @@ The newer commit holds other changes. We have not traced why its three issuers c
 ## What it costs
 
 - An issuer stores the counts of the accounts that it keeps: 12 bytes and a map's overhead for each issuer that has served one today.
-- A reply that is lost costs its tokens if the signer and both keepers go out of the next issuer's reach before the repeat. Before, that issuer had the receipt itself. With three issuers nothing has changed.
+- A reply that is lost costs its tokens if the signer and both keepers go out of the next issuer's reach before the repeat. So it does if either issuer was cut off under a second before, and still counts as in touch.
+  Before, every issuer had the receipt or asked the ledger. With three issuers nothing has changed.
 - One crash no longer loses any count, where it lost the crashed issuer's. Losing both keepers between two requests loses the others'.

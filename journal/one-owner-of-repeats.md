@@ -43,7 +43,18 @@ The two workloads of `make waits` pass unchanged. Each ran once beside `3c689641
 | Text, in the worst 20 s of crashes and pauses | 800 | 499 | 408 |
 | Later turns; the same in faults | 35; 800 | 20; 275 | 19; 365 |
 
-A phone that has not yet tried UDP now gives QUIC 150 ms before it starts TLS over TCP, and not 25. The second handshake had taken 8% of a full relay's CPU. By calculation, the first question on a network without UDP waits 120 ms longer.
+A phone that has not yet tried UDP now gives QUIC 150 ms before it starts TLS over TCP, and not 25. The second handshake had taken 8% of a full relay's CPU.
+Where UDP is blocked, that costs the first question after the app starts or the network changes. In the fleet's simulation:
+
+| Wait without UDP, ms | Round trips of 60 ms: before | Now | Of 20 ms: before | Now |
+|---|---|---|---|---|
+| A device's very first question | 338 | 604 | 208 | 298 |
+| The first on a network | 274 | 394 | 109 | 234 |
+| Connected; with 20 KB; after three idle minutes | 124; 212; 274 | The same | 44; 87; 109 | The same |
+
+The phone cannot tell such a network from a relay that lags, so the wait stays. Storing that UDP has failed would spare restarts, and was not built. We have not traced what the very first question loses beyond 120 ms.
+
+The simulation does not show the 365 ms of later turns. With 36 phones, and a relay, a gateway or both paused or crashed, the slowest turn of each case took as long as before or less, and at most 283 ms.
 
 ## A late copy's priority
 
@@ -77,12 +88,12 @@ The transport repeated a request when a kept connection had died, when TCP took 
 So each request on the wire has a priority, a new outer layer, and a place in the question's limit of 24 at once. That alone cost about 45 lines more, where we had expected fewer.
 
 Removing the race between TCP and QUIC as well was not built. By calculation, a network without UDP would cost 300 ms and a handshake for each new connection.
-A cancel and a region's probe still have a second try of their own, since they outlive their call. The drill's light phones still repeat inside their transport.
+A cancel and a region's probe have a second try of their own, since they outlive their call. The drill's light phones still repeat inside their transport.
 
 | Deletion | Lines | Cost |
 |---|---|---|
 | Bodies of unknown length, which no phone has | 130 | None |
-| Our own HTTP over TCP, with pipelining, a corked handshake and three kinds of proxy, for Go 1.26's `http.ClientConn` | 195 | Two goroutines for a TCP connection. Without UDP, an upload beside its bundle needs a connection of its own, which is two round trips. Neither was timed |
+| Our own HTTP over TCP, with pipelining, a corked handshake and three kinds of proxy, for Go 1.26's `http.ClientConn` | 195 | Two goroutines for a TCP connection. Without UDP, an upload beside its bundle needs a connection of its own, which is two round trips. Bytes that follow a response are [logged by net/http](../README.md#known-issues), and raced with the next request until the phone waited for it to read again |
 | Code that no phone reaches | 0 | A walk over references found 250 lines, which the drill or the servers use, mostly through private fields |
 | Lending the drill whole transports, in place of `Release` and `Adopt` | About 40 | Not built. A phone that has been put away could reset another's |
 
@@ -96,6 +107,12 @@ A phone cannot tell a stall from a death but by waiting.
 | Nobody | Ten stalls of 0.5 s empty a device's budget, and its later questions then wait longer than the stalls |
 | Every question that has had a chunk, or whose device has met overload | Built, and taken back. By calculation it puts 1 to 2% of a lost zone's questions over their limit of 1 s |
 | **A device with two redraws or one, and an `Ask` whose node has written part of the answer** | The same ten stalls cost two redraws, and no question takes over 1 s. A device with three or four still moves at once |
+
+## What a second reader tried
+
+`FuzzHostileDoors` lets relays choose among refusals, resets, replaced connections and delays, while gateways call seats dead. In 250 stories of 12 questions, no two calls shared a token and no draw was gained.
+In 1,000 stories of `FuzzAnOverloadEndsInBusy`, every question that had been refused once ended in `busy`, and paid no redraw. A proxy over TLS carried a view and an upload, in a trial with its authority among the system's.
+Two things had gone with the transport's own code, and are back: the refusal of status 101, and a probe's repeat after a dead connection.
 
 ## Known bugs
 
