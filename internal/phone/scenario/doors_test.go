@@ -137,7 +137,7 @@ func TestAProbeIsRepeatedIfItsKeptConnectionHasDied(t *testing.T) {
 					}
 					return nil, nil
 				})
-				p.answerIn("eu", "this one probes")
+				p.answer("this one probes")
 				p.answerIn("us", "after")
 			})
 		})
