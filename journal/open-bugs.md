@@ -23,6 +23,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
 | A far seat | `gateway.AFirstOutputShowsASeatThatIsFarBeyondTheOthers` | [Attempt](gateway-loops.md#leaks) |
 | An upload to a dead seat | Script `upload-shows-a-dead-seat`. The bias is near its limit for chance, so a run can miss it | [Attempts](gateway-loops.md#leaks) |
+| Stray bytes reach the app's log | `transport.BytesAfterAResponseReachTheStandardLogger` | `net/http` has no setting for it, and [the phone's own HTTP took 195 lines](one-owner-of-repeats.md#one-owner) |
 | A lost zone strands senders | `scenario.ALostZoneStrandsTheSendersOfASharedClient` | [Proof](senders-seats.md#a-zone-is-lost-under-a-shared-client) |
 | An overdraft meets a dead seat | `simulation.AChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed` | [The simulation](phone-simulation.md), and [a proof for the draw](one-owner-of-repeats.md#known-bugs) |
 | A kept connection hides that a phone is offline | None. `scenario.APausedRelayIsAwaitedWhileOthersRefuse` is an ordinary test of the case that looks the same | [Proof](one-owner-of-repeats.md#known-bugs) |
@@ -57,6 +58,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Rare codings of photos and recordings | [Each would need a reader of its own in the phone](cleaning-inside.md), or a mended decoder in Go | `photo.AKeptPartThatIsNotUnderstoodIsRefused`, `photo.AnMP3InFreeFormatIsRefused`, `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` |
 | Forged parts or cancels | [A node cannot tell them from true ones before their questions come](full-memories.md#what-stays) | `gateway.UnpaidPartsMakeRoomForNewOnes` |
 | A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, `scenario.QuestionsFailWhileAZoneIsCutOffWithThreeWitnesses` |
+| A full fleet that drops every packet | [The phone sees the same as with no signal](one-owner-of-repeats.md#refusals) | |
 | Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |
 | A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken`, `model.ACrashEndsQuestionsBesideAHeavyPhoto` |
 | A file that is handed over as text | [It has the same bytes as a typed text](bugs/svg-passes-as-text.md#files-have-calls-of-their-own) | |
