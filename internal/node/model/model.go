@@ -77,10 +77,10 @@ func dialer(socket string) dialFunc {
 
 // connect takes the server to have as many slots as the node has for it, unless the server or its arguments say otherwise.
 func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc) (*Engine, error) {
-	if ofVLLM, err := strconv.Atoi(config.Option("--max-num-seqs")); err == nil {
-		slots = ofVLLM
-	}
 	e := &Engine{maxTokens: config.TokenLimit(), easels: newEasels(), spare: spareSlot{slots: slots, tokenTime: config.Test.TokenTime()}}
+	if ofVLLM, err := strconv.Atoi(config.Option("--max-num-seqs")); err == nil {
+		e.spare.slots = ofVLLM
+	}
 	e.server.stall = config.StallTime()
 	e.server.transport = &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -131,7 +131,7 @@ func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc
 		return nil, fmt.Errorf("checking the model server's prompt cache: %w", err)
 	}
 	e.limits = e.learnLimits(ctx, config.PromptChunk())
-	e.join(balance.New(1, e.spare.slots), 0)
+	e.join(balance.New(1, slots), 0)
 	return e, nil
 }
 

@@ -81,14 +81,11 @@ func (e *Engine) answerIn(ctx context.Context, turn *balance.Turn, q *node.Quest
 func (e *Engine) complete(ctx context.Context, owner salt, r chat.Request, each func(*chat.Completion) error) error {
 	s := ctx.Value(scheduledKey{}).(*scheduled)
 	defer s.turn.Read()
-	started := make(chan struct{})
-	s.turn.Queue(time.Now(), func() { close(started) })
-	overdue := time.AfterFunc(balance.MaxHold, s.turn.Hurry)
-	select {
-	case <-started:
-	case <-ctx.Done():
+	// vLLM compiles a grammar before it reads the prompt, for as long as the schema makes it. Other prompts must not wait for that.
+	if r.Grammar == "" {
+		awaitStart(ctx, s.turn)
 	}
-	if overdue.Stop(); ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	isRead := false
@@ -103,6 +100,17 @@ func (e *Engine) complete(ctx context.Context, owner salt, r chat.Request, each 
 		}
 		return each(event)
 	})
+}
+
+// awaitStart waits until a turn's prompt may go to its server, or ctx ends.
+func awaitStart(ctx context.Context, turn *balance.Turn) {
+	started := make(chan struct{})
+	turn.Queue(time.Now(), func() { close(started) })
+	defer time.AfterFunc(balance.MaxHold, turn.Hurry).Stop()
+	select {
+	case <-started:
+	case <-ctx.Done():
+	}
 }
 
 var (

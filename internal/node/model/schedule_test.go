@@ -130,3 +130,17 @@ func TestAPhotoOrRecordingIsNotTakenForALongText(t *testing.T) {
 		t.Errorf("a photo has about %d tokens", got)
 	}
 }
+
+// vLLM compiles a chat's grammar before it reads the prompt, and its GPU is free meanwhile.
+func TestAPromptWhoseGrammarIsBeingCompiledHoldsUpNoOther(t *testing.T) {
+	withReadingVLLM(t, func(t *testing.T, v *readingVLLM) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		body := `{"messages":[{"role":"user","content":"hang` + strings.Repeat(".", 9000) + `"}],"response_format":{"type":"json_object"}}`
+		go v.Answer(ctx, &node.Question{Method: "POST", Path: chat.Path, Body: []byte(body)}, new(recorded))
+		synctest.Wait()
+		if got := v.firstTokens(t.Context(), []string{"read"}, 9000); got != "1s" {
+			t.Errorf("the first token took %s", got)
+		}
+	})
+}

@@ -19,6 +19,8 @@ const (
 	MemoryPoll = 2 * time.Second
 	// From crowdedShare of a seat's memory new chats go elsewhere if they can pay, and from fullShare in any case.
 	crowdedShare, fullShare = 0.85, 0.9
+	// leastOpen is the share of a seat's slots that must be taken too, so that one user's few long chats cannot close it to others.
+	leastOpen = 0.25
 	// loadWeight is how many tokens of reading a full server's load counts for, when a turn has no cache to stay for.
 	loadWeight = 7500
 	// tokenHold is how much later a long prompt counts as having come, for each of its tokens.
@@ -69,6 +71,8 @@ type server struct {
 	// used is the memory that open turns take, by the server's last word and the turns that have come and gone since.
 	// unread is the part of it that belongs to prompts with no answer yet, which that word may have left out.
 	used, unread int
+	// gauge is that word alone. Only it decides refusals, since a phone can make the estimate of its prompt as large as it likes.
+	gauge int
 	// written counts the tokens that have ever entered its cache.
 	written int
 	// reading is the long prompt that went to the server last, until it has been read. held are those that wait for it, in order.
@@ -106,7 +110,10 @@ func (b *Balancer) NoteMemory(server int, share float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := &b.servers[server]
-	s.used = int(share*float64(s.Memory)) + s.unread
+	if s.open > 0 { // The word may be from before the last turn left, and no other follows on an idle server.
+		s.gauge = int(share * float64(s.Memory))
+		s.used = s.gauge + s.unread
+	}
 }
 
 // IsIdle reports whether a server has no turn.
@@ -140,13 +147,13 @@ func (b *Balancer) homeOf(chat Chat) (home, bool) {
 }
 
 func (b *Balancer) usesOver(share float64, usable func(server int) bool) bool {
-	var used, memory int
+	var used, memory, open, slots int
 	for i, s := range b.servers {
 		if usable(i) && s.Memory > 0 {
-			used, memory = used+s.used, memory+s.Memory
+			used, memory, open, slots = used+s.gauge, memory+s.Memory, open+s.open, slots+b.slots
 		}
 	}
-	return float64(used) > share*float64(memory)
+	return float64(used) > share*float64(memory) && float64(open) > leastOpen*float64(slots)
 }
 
 // Enter chooses the server for a turn whose prompt has about so many tokens. The caller must leave the turn, unless it is nil: then no server is usable.

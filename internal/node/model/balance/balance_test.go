@@ -148,7 +148,8 @@ func TestLongPromptsAreReadOneAtATimeAndNoneStarves(t *testing.T) {
 func TestNewChatsAreTurnedAwayBeforeOpenOnes(t *testing.T) {
 	b := newSeat(2)
 	play(b, 1, 100, every)
-	open := []*Turn{b.Enter(0, 1, only(0)), b.Enter(0, 1, only(1))}
+	open := openMany(b, 0, 17)
+	openMany(b, 1, 17)
 	for share, want := range map[float64][2]bool{0.8: {false, false}, 0.88: {true, false}, 0.95: {true, true}} {
 		b.NoteMemory(0, share)
 		b.NoteMemory(1, share)
@@ -157,7 +158,10 @@ func TestNewChatsAreTurnedAwayBeforeOpenOnes(t *testing.T) {
 		}
 	}
 	b.NoteMemory(0, 1)
-	open[0].Leave(Usage{}) // No poll follows on an idle server.
+	for _, turn := range open {
+		turn.Leave(Usage{}) // No poll follows on an idle server.
+	}
+	openMany(b, 0, 17)
 	if b.Enter(0, 1<<30, only(0)); b.Crowded(only(0)) {
 		t.Error("a server is crowded by one prompt that it will refuse")
 	}
@@ -200,7 +204,7 @@ func TestEndedTurnsLeaveNothingBehind(t *testing.T) {
 		}
 	}
 	for _, s := range b.servers {
-		if s.open != 0 || s.short != 0 || s.long != 0 || s.used != 0 || s.unread != 0 || s.reading != nil || len(s.held) > 0 {
+		if s.open != 0 || s.short != 0 || s.long != 0 || s.used != 0 || s.gauge != 0 || s.unread != 0 || s.reading != nil || len(s.held) > 0 {
 			t.Errorf("an idle server has %+v", s)
 		}
 	}
@@ -214,5 +218,47 @@ func TestAFloodOfChatsPutsOutOnlyTheOldestHomes(t *testing.T) {
 	}
 	if recent, oldest := play(b, flood-maxHomes+2, 1, every), play(b, 1, 1, every); recent != 1 || oldest != 0 || len(b.homes)+len(b.formerHomes) > 2*maxHomes {
 		t.Errorf("a recent chat went to server %d and the oldest to %d, with %d known", recent, oldest, len(b.homes)+len(b.formerHomes))
+	}
+}
+
+// openMany leaves so many short turns open on a server.
+func openMany(b *Balancer, server, count int) (open []*Turn) {
+	for range count {
+		turn := b.Enter(0, 1, only(server))
+		turn.Read()
+		open = append(open, turn)
+	}
+	return open
+}
+
+func TestNoUserClosesASeatToOthers(t *testing.T) {
+	for name, play := range map[string]func(b *Balancer){
+		// The node polls no idle server, so only a turn could correct that word, and none would be let in.
+		"the gauge comes just after the last turn has left": func(b *Balancer) {
+			b.Enter(0, 50_000, every).Leave(Usage{})
+			b.NoteMemory(0, 0.95)
+			openMany(b, 0, 20)
+		},
+		"long prompts are held, or are mostly padding": func(b *Balancer) {
+			openMany(b, 0, 20)
+			b.Enter(0, 50_000, every)
+			b.Enter(0, 50_000, every)
+			b.NoteMemory(0, 0.01)
+		},
+		"a prompt is nearly read, and takes half of the memory": func(b *Balancer) {
+			openMany(b, 0, 20)
+			b.Enter(0, 50_000, every)
+			b.NoteMemory(0, 0.49)
+		},
+		"two long chats fill the memory": func(b *Balancer) {
+			b.Enter(0, 48_000, every).Read()
+			b.Enter(0, 48_000, every).Read()
+			b.NoteMemory(0, 0.96)
+		},
+	} {
+		b := newSeat(1)
+		if play(b); b.Crowded(every) || b.TurnsAway(2, every) {
+			t.Errorf("%s: crowded: %t, and turning a new chat away: %t", name, b.Crowded(every), b.TurnsAway(2, every))
+		}
 	}
 }

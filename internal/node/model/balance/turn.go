@@ -118,7 +118,7 @@ func (t *Turn) Leave(u Usage) {
 	// Other answers grow by as much as this one has, so only its prompt comes off the memory in use.
 	s.open, s.used, s.written = s.open-1, max(s.used-t.tokens, 0), s.written+u.Prompt-u.Cached-t.unread+u.Output
 	if s.open == 0 {
-		s.used = 0
+		s.used, s.gauge = 0, 0
 	}
 	t.remember(u.Prompt)
 }
