@@ -51,11 +51,15 @@ type modelConfig struct {
 	Type string       `json:"model_type"`
 	Text *modelConfig `json:"text_config"`
 
-	Positions   int `json:"max_position_embeddings"`
-	NPositions  int `json:"n_positions"`
-	MaxSeqLen   int `json:"max_seq_len"`
-	SeqLength   int `json:"seq_length"`
-	ModelLength int `json:"model_max_length"`
+	Positions    int `json:"max_position_embeddings"`
+	NPositions   int `json:"n_positions"`
+	MaxSeqLen    int `json:"max_seq_len"`
+	SeqLength    int `json:"seq_length"`
+	ModelLength  int `json:"model_max_length"`
+	Targets      int `json:"max_target_positions"`
+	MaxSequence  int `json:"max_sequence_length"`
+	MaxSeqLength int `json:"max_seq_length"`
+	SeqLen       int `json:"seq_len"`
 
 	WholePhotos   bool `json:"is_mm_prefix_lm"`
 	VisionLayers  int  `json:"vision_n_layers"`
@@ -66,7 +70,7 @@ type modelConfig struct {
 func (c *modelConfig) context() int {
 	c = cmp.Or(c.Text, c)
 	least := largestChunk
-	for _, tokens := range []int{c.Positions, c.NPositions, c.MaxSeqLen, c.SeqLength, c.ModelLength} {
+	for _, tokens := range []int{c.Positions, c.NPositions, c.MaxSeqLen, c.SeqLength, c.ModelLength, c.Targets, c.MaxSequence, c.MaxSeqLength, c.SeqLen} {
 		if tokens > 0 {
 			least = min(least, tokens)
 		}
