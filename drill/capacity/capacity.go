@@ -285,7 +285,10 @@ func (s *simulation) enter(t *turn) {
 	st.open++
 	t.place = st.balancer.Enter(t.chat.name, t.chat.estimate(t.prompt), everyServer)
 	g, started := &st.gpus[t.place.Server()], false
-	t.place.Queue(s.clock(), func() { g.waiting, started = append(g.waiting, t), true })
+	t.place.Queue(s.clock(), func() {
+		started = true
+		s.after(0, func() { g.receive(t) }) // One that follows another's first token comes once the next step has begun.
+	})
 	if s.NoHolding {
 		t.place.Hurry()
 	} else if !started {

@@ -16,16 +16,17 @@ const (
 
 // A gpu schedules as vLLM 0.36 does in the order of arrival. Each step gives every answer a token, then reads on in the prompts
 // that it has begun, and then begins others until one does not fit. It takes no order from the node but the requests themselves.
+// vLLM plans each step while the one before runs, so a request that comes to a busy gpu misses the next step too.
 type gpu struct {
 	// speed is 1 for a sound one. batch is vLLM's --max-num-batched-tokens, and chunk its --long-prefill-token-threshold.
 	speed        float64
 	batch, chunk int
 
 	// busyUntil is when the present step ends.
-	busyUntil        float64
-	steps            int
-	waiting, reading []*turn
-	writing          byLastStep
+	busyUntil                  float64
+	steps                      int
+	arriving, waiting, reading []*turn
+	writing                    byLastStep
 	// context is the tokens of the answers that it writes, and reserved those of the prompts that it reads.
 	context, reserved int
 	// idle holds the cached prompts of ended turns, oldest first, and idleTokens their sum.
@@ -40,8 +41,16 @@ type cached struct {
 	place  *list.Element
 }
 
-func (g *gpu) isIdle() bool { return len(g.waiting)+len(g.reading)+len(g.writing) == 0 }
+func (g *gpu) isIdle() bool { return len(g.arriving)+len(g.waiting)+len(g.reading)+len(g.writing) == 0 }
 func (g *gpu) used() int    { return g.context + g.reserved }
+
+func (g *gpu) receive(t *turn) {
+	if g.isIdle() {
+		g.waiting = append(g.waiting, t)
+	} else {
+		g.arriving = append(g.arriving, t)
+	}
+}
 
 // stepFor returns how long a step takes that reads so many tokens.
 func (g *gpu) stepFor(read int) float64 {
@@ -64,6 +73,7 @@ func (g *gpu) plan(now float64) (answers int) {
 		n := min(t.unread, chunk, room-read)
 		t.unread, read = t.unread-n, read+n
 	}
+	g.waiting, g.arriving = append(g.waiting, g.arriving...), g.arriving[:0]
 	g.busyUntil = now + g.stepFor(read)
 	g.steps, g.context = g.steps+1, g.context+len(g.writing)
 	for g.idleTokens > 0 && g.used()+g.idleTokens > memory {
