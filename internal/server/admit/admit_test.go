@@ -17,8 +17,8 @@ import (
 // A rig is a relay's Gate, whose ticks and measures the test gives.
 type rig struct {
 	*Gate
-	further, lag time.Duration
-	gateways     float64
+	further, lag, turn time.Duration
+	gateways           float64
 }
 
 func newRig() *rig {
@@ -58,7 +58,7 @@ func (r *rig) ask(questions int, p refusal.Priority, lag time.Duration) (v verdi
 		v.wait = max(v.wait, wait)
 	}
 	r.lag = lag
-	r.step(Reading{})
+	r.step(Reading{Turn: r.turn})
 	return v
 }
 
@@ -232,8 +232,9 @@ func TestStallsAndShortBurstsCostNoAnswer(t *testing.T) {
 		questions   int
 		lag, length time.Duration // in every 20 s
 	}{
-		"a host that steals time": {usual, 300 * time.Millisecond, 4 * time.Second},
-		"a short burst":           {10 * usual, floodLag, 4 * time.Second},
+		"a host that steals time":        {usual, 300 * time.Millisecond, 4 * time.Second},
+		"a short burst":                  {10 * usual, floodLag, 4 * time.Second},
+		"a burst that is nearly lasting": {10 * usual, floodLag, 8 * time.Second},
 	} {
 		simulate(t, func(t *testing.T, r *rig) {
 			for at := time.Duration(0); at < 2*time.Minute; at += Tick {

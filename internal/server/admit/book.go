@@ -14,6 +14,8 @@ const (
 	// A backlog stands while callers are refused, and new ones ask for over standingShare of the rate. Otherwise it
 	// is draining, and the time for which it has stood is forgotten drainSpeed times as fast.
 	standingShare, drainSpeed = 0.9, 5
+	// Callers that get no place count as waiting for briefCalm ticks after a refusal, or for calm ones once the book has closed.
+	briefCalm = 10
 	// Places go by the most that was lately admitted, which fades over capacityFades, so that a stall does not lengthen the waits.
 	// Near a full load the rate is the capacity, so it then fades over steadyFades.
 	capacityFades, steadyFades = 20 * time.Second, 3 * time.Second
@@ -65,18 +67,19 @@ func (b *book) refuse(p refusal.Priority) (wait int) {
 	return max(int(min(b.backlog, lastPlace)/time.Second), shortWait)
 }
 
-// step ends a tick, at a server that admits so many a second at that load.
-func (b *book) step(rate, load float64) {
+// step ends a tick, at a server that admits so many a second at that load. While its rate is recovering, a backlog gets no older.
+func (b *book) step(rate, load float64, recovering bool) {
 	fades := capacityFades
-	if load > 0.5 && load < 2 {
+	if load > halfLoad && load < 2 {
 		fades = steadyFades
 	}
 	b.capacity = max(rate, b.capacity*(1-ratio(Tick, fades)))
 	b.demand += (b.asked/Tick.Seconds() - b.demand) / loadTicks
-	if b.strained > 0 && b.demand > standingShare*rate {
-		b.stood = min(b.stood+Tick, 2*longestBurst)
-	} else {
+	switch waiting := b.backlog > 0 || b.strained > calm-briefCalm || b.strained > 0 && b.closed(); {
+	case !waiting || b.demand <= standingShare*rate:
 		b.stood = max(b.stood-drainSpeed*Tick, 0)
+	case !recovering:
+		b.stood = min(b.stood+Tick, 2*longestBurst)
 	}
 	b.asked, b.strained, b.backlog = 0, max(b.strained-1, 0), max(b.backlog-Tick, 0)
 }
