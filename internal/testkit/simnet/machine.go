@@ -66,6 +66,7 @@ func (m *Machine) crash() {
 	close(m.dead)
 	m.setPaused(false)
 	for _, l := range m.listeners {
+		l.crashed = true
 		l.close()
 	}
 	for _, s := range m.sockets {
@@ -237,6 +238,7 @@ type listener struct {
 	port    uint16
 	queue   []*conn
 	closed  bool
+	crashed bool // its machine's crash is what closed it
 }
 
 // connect makes a connection, and returns the end of the machine that dialled.
@@ -257,7 +259,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if l.closed {
 			// A server takes this error for the sign to stop in good order. A simulated clock moves only once
 			// whoever crashed the machine is done with it, so the server's last writes never reach its disk.
-			if l.machine.Crashed() {
+			if l.crashed {
 				l.L.Unlock()
 				time.Sleep(time.Nanosecond)
 				l.L.Lock()
