@@ -39,13 +39,14 @@ def show(report: dict) -> None:
     print(report["results"], "broken promises", sum(report["promises"].values()))
     print("errors", report["errors"], "interrupted", report["interrupted_answers"])
     print(*(f"{role} {rounded(cpu.get(role))}" for role in ROLES))
+    print("tokens issued an answer", rounded(report["tokens_issued_per_answer"]))
     print("rows", *(rounded(row.get("value")) + ("" if row["ok"] else "!") for row in report["rows"]))
     print("p50", rounded(report["added_first_ms"]["all"]["p50"]), "chunk", rounded(chunk["p50"]), rounded(chunk["p99"]))
     print("control", *(rounded(control["p99"]) for control in report["control_ms"].values()))
     print(f"busy {host['busy_percent']:.0f} stolen {host['stolen_percent']:.1f}", flush=True)
 
 
-for argument in sys.argv[1:]:
+def play(argument: str) -> None:
     name, *sizes = argument.split(":")
     with tempfile.TemporaryDirectory() as folder:
         workload, report = pathlib.Path(folder, "cut.json"), pathlib.Path(folder, "report.json")
@@ -58,3 +59,8 @@ for argument in sys.argv[1:]:
             show(json.loads(report.read_text()))
         else:
             print(drill.stderr[-300:], flush=True)
+
+
+if __name__ == "__main__":
+    for argument in sys.argv[1:]:
+        play(argument)
