@@ -116,8 +116,9 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 			env.Log.Warn("cannot store the accounts' credit", "error", err)
 		}
 	}()
-	others := peers{id.HTTPClient(mtls.Issuer), func() []serve.Endpoint { return inZones(ring.Peers(), *zones.Load()) }}
-	defer others.client.CloseIdleConnections()
+	client, hangUp := callIssuers(id)
+	defer hangUp()
+	others := peers{client, func() []serve.Endpoint { return inZones(ring.Peers(), *zones.Load()) }}
 	accounts.AskPeers(others.client, others.list)
 	s := newServer(env, logged{log, ring, spends}, accounts, quota, others)
 	private := http.NewServeMux()
@@ -151,7 +152,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g.Go(func() error {
 		return serve.PublicOn(ctx, env, l, public, c.Origins.Handler(gate.Handler(s.publicHandler())))
 	})
-	g.Go(func() error { return serve.HTTP(ctx, c.Listen, fleetlog.PaceHandshakes(id.ServerConfig()), private) })
+	g.Go(func() error { return listenToServers(ctx, c.Listen, id, private) })
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { deputy.Run(ctx); return nil })
 	g.Go(func() error { accounts.Run(ctx); return nil })

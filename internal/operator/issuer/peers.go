@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -20,8 +22,8 @@ import (
 // how much has been signed, and whether a request is a repeat.
 const (
 	tallyPath = "/v1/tally"
-	// maxTallySize has room for the abandoned claims of a quota of many millions.
-	maxTallySize = 16 << 20
+	// maxTallySize has room for the abandoned claims of a quota of millions.
+	maxTallySize = session.MaxMessage
 	// peerTimeout bounds a call. Credit that comes after its request has stopped waiting is kept for the next.
 	peerTimeout = 3 * time.Second
 )
@@ -92,6 +94,7 @@ func (p peers) ask(ctx context.Context, list []serve.Endpoint, query tallyQuery,
 	body, _ := json.Marshal(query) // it holds only numbers
 	for _, peer := range list {
 		go func() {
+			economy.GrowStack()
 			reply := p.call(context.WithoutCancel(ctx), peer, body)
 			got(peer, reply)
 			all <- reply
@@ -122,7 +125,9 @@ func (s *server) serveTally(w http.ResponseWriter, r *http.Request) {
 		respond.Problem(w, problem.New(problem.Malformed, "%v", err))
 		return
 	}
-	reply, err := s.answer(r.Context(), query)
+	ctx, cancel := context.WithTimeout(r.Context(), peerTimeout) // A session does not say when the caller gives up.
+	defer cancel()
+	reply, err := s.answer(ctx, query)
 	if err != nil {
 		respond.Problem(w, err)
 		return
