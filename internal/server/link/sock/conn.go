@@ -125,7 +125,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 func (c *Conn) Unread() (unread bool) {
 	if c.simulated == nil {
 		_ = c.raw.Control(func(fd uintptr) { // A closed connection has none.
-			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+			n, _ := peek(fd, make([]byte, 1))
 			unread = n > 0
 		})
 	}

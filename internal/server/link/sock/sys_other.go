@@ -11,6 +11,11 @@ import (
 func read(fd uintptr, p []byte) (int, error)  { return transfer(syscall.Read, fd, p) }
 func write(fd uintptr, p []byte) (int, error) { return transfer(syscall.Write, fd, p) }
 
+func peek(fd uintptr, p []byte) (int, error) {
+	n, _, err := syscall.Recvfrom(int(fd), p, syscall.MSG_PEEK)
+	return n, err
+}
+
 var readPipe, writePipe = read, write
 
 func transfer(op func(int, []byte) (int, error), fd uintptr, p []byte) (int, error) {
