@@ -13,7 +13,7 @@ import (
 // A shorter one is a place that the server has booked, and 0 asks for a BriefWait.
 const MaxWait = 31
 
-// A caller that is told to wait 0 seconds comes back after BriefWait, give or take half of that.
+// BriefWait is when a caller comes back that is told to wait 0 seconds, give or take half of it.
 const BriefWait = 200 * time.Millisecond
 
 // EarlyFor is the silence up to which a copy of a request is Early. A later one is Begun.
