@@ -36,6 +36,12 @@ exif[0x0112], exif[0x013B] = 6, AUTHOR
 pillow_heif.register_heif_opener()
 photo.save("photo.heic", exif=exif.tobytes())
 
-subprocess.run(["espeak-ng", "-v", "en-us", "-s", "140", "-w", "speech.wav", "Can I take insulin with my other medicine?"], check=True)
-subprocess.run(["ffmpeg", "-y", "-i", "speech.wav", "-ar", "44100", "-b:a", "40k", "-metadata", f"artist={AUTHOR}", "note.m4a"], check=True)
+subprocess.run(
+    ["espeak-ng", "-v", "en-us", "-s", "140", "-w", "speech.wav", "Can I take insulin with my other medicine?"],
+    check=True,
+)
+subprocess.run(
+    ["ffmpeg", "-y", "-i", "speech.wav", "-ar", "44100", "-b:a", "40k", "-metadata", f"artist={AUTHOR}", "note.m4a"],
+    check=True,
+)
 os.remove("speech.wav")
