@@ -9,7 +9,7 @@ A first sketch had one bucket and final refusals. Its refusals were quick, but i
 
 ## What shipped
 
-[The relay's page](../docs/protocol/relay.md#overload) has the rules. One load steers one bucket, and a priority only says how much of the bucket a caller must leave. `admit` has 779 lines, where the aim was 700.
+[The relay's page](../docs/protocol/relay.md#overload) has the rules. One load steers one bucket, and a priority only says how much of the bucket a caller must leave. `admit` has about 820 lines, where the aim was 700.
 Fairness among sources and the shortage of nodes kept their rules, and are 242 of those. The loops also lost their 66 lines of reading ahead.
 
 ## Booking or a final refusal
@@ -91,6 +91,24 @@ Each ran unchanged, once unless the row says otherwise, on eight cores of a busy
 **The drill's phones** shed nothing in any run of `knee.json`, which gets a process for each 3,000 questions that can be open. One process of light phones carries about 1,100 questions a second, and sheds beyond that whatever cores are idle.
 A second processor for a late one gained 4%, and was dropped. The cure is more `--shares`.
 
+## A sound relay that refused
+
+A review played relays that can carry all that they are offered (`admit/sound_test.go`), and put back the tests of a queue behind the gate (`queue_test.go`). Each row is of the model, and passes now.
+
+| Story | What happened | Cause, and cure |
+|---|---|---|
+| Every turn and every datagram is 75 ms late | 4% were admitted | The whole lag counted. Twice the process's wait for a turn is now put down to the machine, as at `3c689641` |
+| A stall of 20 s, and then a lag of 8 ms | 3% were admitted, for good | The short limit applied down to 70% of the rate, which was under the least rate. The lag that is left at that floor is now taken as uncured, in place of a floor that crept up |
+| A stall at the start, on a machine whose waits never fall under 60 ms | 12% were admitted 10 s later | Only a load under a half hurried the rate. Two seconds under a full load now do, more slowly |
+| A hiccup every 1.7 s | Final refusals after 14 of them | One refusal counted as a backlog for 2 s. While the book is open, only a backlog or half a second does |
+| Ten times the load for 8 s | Final refusals 2 s after its end | The rate's own recovery counted toward the ten seconds. It no longer does |
+| A pause of 5 s, and then 2,000 resumes in a second | 98% were refused | Each measure shows one pause in a different tick, so it passed for a standing wait. Begun work now gets five ticks |
+| Full gateways behind an idle relay | Each TCP connection was held for 400 ms | Holding cures only the relay's own load, so it now needs that |
+| Twenty times an issuer's capacity | Its queue was still 0.6 s long after 15 s | Any fall of the load, however small, stopped the rate's fall |
+
+Two real fleets then took 150 questions a second side by side, each on one core that it shared with two endless loops and a guest's load of 300. Of about 6,000 questions, 770 failed before all but the last cure, and 1 with them.
+That is one run each, and the neighbours differed. On the same guest `faults-in-overload` answered 11,413 questions before the cures, beside 11,532 at `3c689641`. But 138 ended as `offline`, against 24, and 185 answers were cut at their deadlines, against 24. Both generators ran 4 s late, and we did not trace those.
+
 ## Wrong guesses
 
 - **That a burst can afford every TCP handshake.** Once hellos wait 150 ms, cold phones all dial TCP. With 2,200 such handshakes a second the loop went 400 ms without a turn, which sent more phones to TCP.
@@ -110,10 +128,10 @@ A second processor for a late one gained 4%, and was dropped. The cure is more `
 | Was | Is |
 |---|---|
 | `valve_test.go` and `handshakes_test.go`, of mechanisms that are gone | `TestEachKindOfLoadLowersTheRateUntilItEnds`, `TestAPauseOrAShortQueueIsNoReasonToRefuse`, `TestALoadThatIsNotOfItsMakingLeavesALightOneAlone`, `TestTheRateReturnsSoonAfterALongStall`, and the crowd's tests |
-| `TestAShortQueueIsNoReasonToRefuse`, `TestAWaitThatEveryTurnOfTheProcessHasIsNoReasonToRefuse`, and the case "a machine that is always late" | Looser: a lag that stands at over 25 ms now lowers the rate, whatever its cause. `TestALagThatRefusingCannotCureCostsLittleOfTheRate` covers less than that |
+| `TestAShortQueueIsNoReasonToRefuse`, and the case "a machine that is always late" | `TestAPauseOrAShortQueueIsNoReasonToRefuse`, and `TestAMachineThatIsAlwaysLateRefusesNobody`, whose turns are late too, and which adds `new` questions |
 | `TestLoopsThatGoOnLagging…`, `TestLoopsThatFallBehindRefuse…` | `TestRefusalsBookPlacesForTenSecondsAndAreThenFinal`, `TestCopiesGiveWayFirstThenSpareCallsThenNewQuestions` |
 | `TestAServerShortOfCPU…`, `TestAServerThatCannotAcceptInTime…`, `TestOnlyAStandingShortageOfCPURefusesQUIC`, `TestAResumeOverTCPPassesWhenever…`, `TestAFloodKeepsOutNoResumeOverTCP` | `TestAStormOfTCPConnections…`, `TestAQuestionThatWasLetInIsNotJudgedAgain`, `TestARelayWhoseGatewaysAreFull…`, `TestALateResume…`, `TestAFloodOfNewQuestionsKeepsOutNoResume` |
-| `TestStallsAndShortBurstsCostNoAnswer`, with a burst of 8 s | That case is gone. With its drain it can stand for 10 s |
-| The crowd's capacity was all of the CPU | It is the 90% that a relay aims at, so loads and goodputs are a tenth lower in absolute terms. The limits are the same |
+| `TestTheRateReturnsSoonAfterALongStall` allowed 2 s | Looser: it allows 4 s, since a quicker haste overshoots a relay's capacity |
+| The crowd's capacity was all of the CPU | It is the 90% that a relay aims at, so loads and goodputs are a tenth lower in absolute terms. The limits are the same. At the old loads the model keeps 0.76 of the CPU for answers, where 0.85 was asked, and three of its tests fail. That is the price of the room for bursts |
 | `TestKnownIssueQuestionsFromTheOnsetOfASurgeAreRefusedLate` | An ordinary test, with the same story and bound |
 | `loop/backlog_test.go`, `TestALoopHasCaughtUp…`, `quic.TestAServerWithABacklog…` | `TestAFloodOfHellosSharesNoQueueWithAnOpenConnection`, `TestHellosAndOpenConnectionsEachGetHalfOfAFullLoop` |
