@@ -134,7 +134,7 @@ func (c *Client) receive() {
 	defer close(c.done)
 	defer c.abort()
 	for {
-		f, err := readFrame(c.conn)
+		f, err := readFrame(patientReader{c})
 		if err == nil && f.kind == frameRequest {
 			err = errProtocol
 		}
@@ -144,6 +144,20 @@ func (c *Client) receive() {
 		}
 		c.deliver(f)
 	}
+}
+
+// A patientReader gives the server its time anew whenever bytes come, since a large response may take long on a slow link.
+type patientReader struct{ *Client }
+
+func (r patientReader) Read(p []byte) (int, error) {
+	n, err := r.conn.Read(p)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n > 0 && r.waiting {
+		r.waiting = false
+		r.await()
+	}
+	return n, err
 }
 
 func (c *Client) deliver(f frame) {

@@ -127,6 +127,12 @@ func (c *Caller) take(kind byte) error {
 }
 
 func (c *Caller) answer(f frame) {
+	// As under net/http, a handler that panics costs the caller its connection, and does not end the server.
+	defer func() {
+		if recover() != nil {
+			c.abort()
+		}
+	}()
 	request, err := http.ReadRequest(newReader(f.payload))
 	if err != nil {
 		c.abort()

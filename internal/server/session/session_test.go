@@ -222,3 +222,53 @@ func TestAServerIsCalledOverHTTPUntilItIsUpgradedAndAgainOnceThatIsUndone(t *tes
 		}
 	})
 }
+
+func TestAResponseThatKeepsComingMayTakeLongerThanTheCallersPatience(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		p := newPair(t, nil)
+		ctx, cancel := context.WithCancel(simhost.Context(t))
+		config := p.party.Identity(mtls.Log, "log").ServerConfig()
+		config.NextProtos = []string{session.Protocol}
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		defer cancel()
+		// The server sends a byte a second: one whole notice, and the start of another.
+		serving.Go(func() {
+			serve.Links(ctx, p.addr, config, p.handler, func(conn *tls.Conn) {
+				defer conn.Close()
+				conn.SetReadDeadline(time.Time{})
+				for _, b := range []byte("\x00\x00\x00\x00\x00\x00\x00\x00\x05hello\x00") {
+					time.Sleep(time.Second)
+					conn.Write([]byte{b})
+				}
+				io.Copy(io.Discard, conn)
+			})
+		})
+		time.Sleep(time.Second)
+		c := p.client()
+		if got, err := c.Ask(ctx, nil, 2*time.Second); string(got) != "hello" {
+			t.Fatalf("got %q, %v", got, err)
+		}
+		began := time.Now()
+		if _, err := c.Ask(ctx, nil, 2*time.Second); err == nil || time.Since(began) != 3*time.Second {
+			t.Errorf("one that has stopped coming ended after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAHandlerThatPanicsEndsOnlyItsSession(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		p := newPair(t, func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/panic" {
+				panic("a bug")
+			}
+		})
+		defer p.start(true)()
+		if _, err := p.call("/panic", nil); err == nil {
+			t.Error("the call succeeded")
+		}
+		if _, err := p.call("/", nil); err != nil {
+			t.Error("afterwards:", err)
+		}
+	})
+}
