@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -191,6 +192,54 @@ func TestGaugesShareOneWalkOfTheFleetUntilTheNextStep(t *testing.T) {
 		b.setSeats(httptest.NewRequest(http.MethodPost, "/", nil), api.SeatOrder{Action: api.Retire, Seats: []attest.Seat{0}})
 		if live := b.gauged().Live; live != 9 {
 			t.Errorf("%d seats are live", live)
+		}
+	})
+}
+
+// Every gateway fetches each seat's place, so one that outgrew a session's message would leave them all without a directory.
+func TestOnePlatformsHeartbeatSwellsNeitherTheDirectoryNorTheLeader(t *testing.T) {
+	long := strings.Repeat("<", 3<<20)
+	for name, beat := range map[string]string{
+		"a long address":         `{"seats":[{"addr":"` + long + `"}]}`,
+		"a long zone":            `{"zone":"` + long + `","seats":[{}]}`,
+		"a long state":           `{"seats":[{"standby":"` + long + `"}]}`,
+		"a seat a million times": `{"seats":[` + strings.Repeat("{},", 1<<20) + `{}]}`,
+		"a seat of no fleet":     `{"seats":[{"seat":4000000000}]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, rogue := newBench(t, 10, time.Now), &mockLine{seat: 0}
+				b.tell(&mockLine{seat: 1}, 1, true)
+				if err := b.controller.hear("0", rogue, []byte(beat)); err == nil {
+					t.Error("the heartbeat was taken")
+				}
+				if places, err := b.directory(fromGateway(), api.DirectoryQuery{}); err != nil || len(places) > 100 || !strings.Contains(string(places), "of 1") {
+					t.Errorf("the directory has %d bytes: %v", len(places), err)
+				}
+			})
+		})
+	}
+}
+
+// A replica that has just started takes 250 platforms' handshakes a second, and here fewer.
+func TestALeaderThatPlatformsAreStillConnectingToEvictsNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seats, arriving = 10_000, 150
+		b := newBench(t, seats, time.Now)
+		time.Sleep(3 * stepEvery) // the first step logs a manifest, whoever is heard
+		synctest.Wait()
+		size, interval := b.term.Size(), int(health.Interval(seats)/time.Second)
+		for second := range seats/arriving + interval {
+			for group := second % interval; group <= second && group*arriving < seats; group += interval {
+				b.beat(group*arriving, min((group+1)*arriving, seats), true, api.Orders{})
+			}
+			for range 4 {
+				b.report(fromGateway(), api.Report{Reached: manifest.FirstSeats(seats)})
+				time.Sleep(time.Second / 4)
+			}
+			if live := b.describe().Live; live != seats || b.term.Size() != size {
+				t.Fatalf("after %d s, %d seats are live, and the log has %d more manifests", second, live, b.term.Size()-size)
+			}
 		}
 	})
 }
