@@ -57,7 +57,7 @@ func judgePacing(peers []Reading, slowness []float64) {
 }
 
 // judgeModels does not excuse a seat for its open answers, since a slow model's answers stay open for longer.
-// It goes by the work that the model gets done, which slowness never raises.
+// It goes by the work that the model gets done, which slowness never raises: the contexts that it reads, and the tokens that it writes.
 func judgeModels(peers []Reading, slowness []float64) {
 	timed := slices.DeleteFunc(slices.Clone(peers), func(r Reading) bool { return r.Token <= 0 })
 	if len(timed) < leastPeers {
@@ -68,8 +68,9 @@ func judgeModels(peers []Reading, slowness []float64) {
 	work := func(r Reading) float64 { return float64(r.Batch) / float64(r.Token) }
 	limit := max(tokenFactor, outlierFactor*sorted(timed, excess).at(0.9))
 	mostWork := aimFactor * sorted(timed, work).at(0.75)
+	mostWritten := aimFactor * sorted(timed, func(r Reading) float64 { return r.Open / float64(r.Token) }).at(0.75)
 	for i, r := range peers {
-		if r.Token > 0 && excess(r) >= limit && work(r) <= mostWork {
+		if r.Token > 0 && excess(r) >= limit && work(r) <= mostWork && (r.Open-chanceOpen)/float64(r.Token) <= mostWritten {
 			slowness[i] = max(slowness[i], excess(r)/limit)
 		}
 	}

@@ -80,6 +80,26 @@ func TestASlowGPUShowsAtAnyLoadAndNoBatchMakesASoundOneSlow(t *testing.T) {
 	}
 }
 
+// A step also takes longer for each answer in it, however short their contexts are.
+func TestManyShortAnswersMakeNoSoundSeatSlowAndExcuseNoSlowOne(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 6))
+	for _, usual := range []float64{2, 20} {
+		seat := func(open, context, factor float64) Reading {
+			reading := gpu(r, open*context, factor)
+			reading.Open = open
+			return reading
+		}
+		// The slow GPU has its usual share of questions, and a few by chance. 256 answers double the time of the next one's steps.
+		peers := []Reading{seat(3*usual+4, 2000, 2.5), seat(256, 60, 2)}
+		for len(peers) < 100 {
+			peers = append(peers, seat(math.Round(usual*math.Exp(0.4*r.NormFloat64())), 2000, 1))
+		}
+		if got := slowOnes(peers); !slices.Equal(got, []int{0}) {
+			t.Errorf("beside %v open answers, seats %v are slow", usual, got)
+		}
+	}
+}
+
 func TestASlowerKindOfMachineAndAFewLiarsMakeNoSoundSeatSlow(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
 	peers := []Reading{{Speed: launch.Speed{Token: 1, Batch: math.MaxInt}}, {Speed: launch.Speed{Token: 1, Batch: math.MinInt}}, {}}
