@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -62,7 +63,8 @@ func (l *lap) note(tokens int) {
 	}
 }
 
-// end keeps the median gap. Its batch is rounded, so that it tells nothing exact of any question's length.
+// end keeps the median gap. Its batch gets noise before it is rounded. An operator could otherwise fill
+// the batch with its own questions up to the edge of a step, and so find the exact length of one more.
 func (l *lap) end() {
 	if len(l.gaps) < leastGaps {
 		return
@@ -70,6 +72,9 @@ func (l *lap) end() {
 	slices.SortFunc(l.gaps, func(a, b launch.Speed) int { return cmp.Compare(a.Token, b.Token) })
 	const batchStep = 1 << 14
 	median := l.gaps[len(l.gaps)/2]
+	if median.Batch > 0 {
+		median.Batch += rand.N(batchStep)
+	}
 	median.Token, median.Batch = median.Token.Round(10*time.Microsecond), (median.Batch+batchStep-1)/batchStep*batchStep
 	l.watch.mu.Lock()
 	defer l.watch.mu.Unlock()

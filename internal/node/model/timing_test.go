@@ -68,7 +68,7 @@ func (s *timedServer) ask(t *testing.T, text string) {
 func (s *timedServer) want(t *testing.T, after, token time.Duration) {
 	t.Helper()
 	time.Sleep(after)
-	if got := s.Speed(); got.Token != token || token > 0 && got.Batch != 2<<14 {
+	if got := s.Speed(); got.Token != token || token > 0 && got.Batch != 2<<14 && got.Batch != 3<<14 {
 		t.Errorf("the speed is %+v, want %v a token beside the user's 25,000", got, token)
 	}
 }
@@ -104,6 +104,24 @@ func TestABusyServerWithNoGPUGetsNoFurtherQuestion(t *testing.T) {
 			t.Errorf("it was asked %d times", s.tests.Load()-before)
 		}
 	})
+}
+
+func TestOneTokenMoreAtTheEdgeOfAStepDoesNotShowInTheBatch(t *testing.T) {
+	const edge, tries = 1 << 14, 2000
+	higher := func(batch int) (n int) {
+		for range tries {
+			l := lap{watch: new(stopwatch), gaps: slices.Repeat([]launch.Speed{{Token: time.Millisecond, Batch: batch}}, leastGaps)}
+			if l.end(); l.watch.timings[1].Batch > edge {
+				n++
+			}
+		}
+		return n
+	}
+	for _, batch := range []int{edge / 2, edge} {
+		if less, more := higher(batch), higher(batch+1); max(less-more, more-less) > tries/8 {
+			t.Errorf("a batch of %d was reported above the edge %d times, and one of a token more %d times", batch, less, more)
+		}
+	}
 }
 
 func TestASeatReportsItsSlowestServer(t *testing.T) {
