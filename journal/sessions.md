@@ -84,7 +84,7 @@ The rig ran at a raised priority, since other work shared those cores. Relays' p
 | Connections accepted in the 30 s after a pause | No platform's | 48 and 62, against 30 to 35 in any other 30 s |
 | Places fetched | | None |
 | Doubts in the 15 s after a kill or a stop | 0 | 0, all eight times |
-| Doubts after a pause | 0 | 4 and 12 for each gateway. We think that the paused leader gave them as it woke, with heartbeats unread. We tried holding doubts back for one step after a late one. Of four more pauses, three then brought none, and one 20 for each gateway, so that is not shown to help and is left out |
+| Doubts after a pause | 0 | 4 and 12 for each gateway. We think that the paused leader gave them as it woke, with heartbeats unread. We tried holding doubts back for one step after a late one. Of four more pauses, three then brought none, and one 20 for each gateway, so that is not shown to help. It is `experiments/storm/late-doubts.patch` |
 | Doubts at other times | | Five bursts, of up to 72 for each gateway. The one that we traced fell within collections of the simulators' own garbage, which take over a second |
 | Seats taken out | 0 | 0 |
 
@@ -98,8 +98,21 @@ Runs that failed:
 | The first rollout, at the usual priority | Six needless terms in three minutes, and we ended it. Reports failed and sessions were dropped | The machine's load average was 200 to 490, and dozens of other threads were runnable on each replica's core. One term was the resignation over one gateway. 200 real mirrors also took all of the simulators' cores |
 | The first long run | Ended after two faults | It showed the unread heartbeats, and the gateway that failed for good |
 
+## What a second reader found
+
+| Tried | Seen |
+|---|---|
+| One platform gives an address or a zone of 3 MB | The directory grew to 19 MB, which no session carries, so no gateway could have fetched any place. Such a heartbeat is now refused |
+| It names one seat a million times | That took seconds of the leader's core, and the list was kept and walked at each change. Seats are now decoded one at a time, and none may stand twice |
+| A response that takes longer than the caller's patience to arrive | The session ended, and would have at each try. Bytes that arrive now renew the patience |
+| A handler panics | Nothing recovered, as `net/http` does. Now only the session ends |
+| The log's tests, with every change of state sent as a patch | They pass, with their restarts, old and empty disks and restores |
+| A leader of 10,000 seats that hears 150 more platforms each second | No eviction, and no manifest |
+| A revocation in the simulated fleet, while the leader dies, wakes from a pause, has orders under way, or is followed by one that has just started | Each seat ran the next release within 5 s, and none started the revoked one |
+
 ## What is left
 
+- **One machine may open any number of connections to a replica,** as sessions or over HTTP/2, and each can hold megabytes. A bound on sessions alone would not end that.
 - **A replica that has just restarted knows little.** It takes 250 handshakes a second, so 10,000 platforms need 45 s. If it must lead meanwhile, it evicts nobody that gateways reach, and has them doubt 64 seats at a time.
   It starts those handshakes however starved it is, which is the open bug `AStarvedReplicaGoesOnStartingHandshakes`.
 - **A rollout costs the leader 0.6 to 0.8 cores.** A step then takes 40 ms, five times a second, and most of that is the budget's passes over all seats. Steps follow what changes, but each step still walks the fleet, and the state is still encoded whole before it is patched.

@@ -41,6 +41,15 @@ In 200 random pools of 100 seats at each of five loads, from idle to a million t
 A rested GPU is idle, and need only beat its busy peers to return. So at high load a slow GPU returns and relapses, and the doubling bounds what that costs.
 All of this rests on the simulation's constants. No real GPU has been timed.
 
+## What a second reader found
+
+- **Many short answers had a sound seat rested.** A step takes longer for each answer in it, and only contexts counted as work. In a pool with 2 or 20 answers a seat, one with 256 short ones at twice the usual step was taken for slow.
+  The tokens that a seat writes in a second, which are its open answers over a token's time, now excuse it too. Slowness does not raise that either.
+- **Rounding hid nothing from the operator.** It could fill a batch to the edge of a step of 16,384 tokens, and see whether one more question crossed it. Each timing now adds up to a step of noise first. A long answer spans several timings, whose mean still shows its size to within some thousands of tokens.
+- **Costly grammars still count against a seat,** by our reading: vLLM builds their masks between steps. Leaving such steps out, as those that read a prompt are, would leave a fleet that uses tools untimed. Reporting them would tell the operator what was asked.
+- **A platform that lies can take its pool's room,** by claiming the slowest seats. It could as well be slow, or stop them: 3% of a pool that is down ends every rest.
+- Forty random mixes of slow, dead and unreached seats, orders, rollouts, a change of shift and new leaders broke neither limit in any manifest. Four of them are a test.
+
 ## The drill
 
 `experiments/model/cut.py` played `slow-seats.json` on 100 nodes at 500 questions a second, on 12 cores of a guest whose other 20 played another drill. Two nodes stuttered from 15 s on.
