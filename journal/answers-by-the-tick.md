@@ -59,7 +59,7 @@ On busy cores SmolLM2 wrote 5 a second, which is under one a tick and leaves not
 Padding still never shrinks. We first took one small event a tick to hide at least as much as before, and that was wrong. The one step from 256 to 512 then comes at the first tick with enough letters.
 [`sizes.py`](../experiments/model/sizes.py) estimates the bits that the sizes tell of the words, among 200 answers with the same timing. So 7.6 means that all differ. Cells give the mean and the worst over the lengths of the model's name.
 
-| Tokens a second | `3c689641` | An event a tick | With phrases | Either, padded by tokens: **ships** |
+| Tokens a second | `3c689641` | An event a tick | With phrases | Either, padded by 8 bytes a token |
 |---|---|---|---|---|
 | 5, 20, 50 or 200 | 0 | 0 | 0 | 0 |
 | 100 | 0 | 1.2; 5.8 | 0 | 0 |
@@ -67,8 +67,24 @@ Padding still never shrinks. We first took one small event a tick to hide at lea
 | 400 | 0.3; 7.6 | 0 | 5.6; 5.6 | 0 |
 | 500 | 0.2; 7.6 | 2.8; 5.8 | 0.1 | 0 |
 
-An event now counts for a fixed frame and 8 bytes a token. Sizes then follow the number of tokens, as before, but with phrases only above 28 a tick. Letters show only where a tick's tokens average over 8 bytes.
-Sizes do show whether a phone asks for phrases, and so that it is newer than `3c689641`.
+**Eight bytes a token was right only for English.** A token of Hindi or Thai can average 10. These are the same figures when half of the answers are in such a script (`sizes.py scripts`):
+
+| Tokens a second | `3c689641` | Phrases, and 8 bytes a token | 16 bytes, with or without phrases: **ships** |
+|---|---|---|---|
+| 5 to 100 | 0; 0.2 | 0 | 0 |
+| 130 | 1.1; 4.4 | 3.5; 3.5 | 0 |
+| 150 | 0.2; 4.3 | 2.4; 2.4 | 0 |
+| 180 | 0 | 1.3; 1.3 | 0 |
+| 300 | 0.4; 4.3 | 3.1; 3.1 | 0 |
+
+So a flush counts for at least 16 bytes a token. That is a floor for the whole flush, and no sum over its events, so the least room still holds the 15 tokens of a late read at 50 a second. Three more things showed:
+
+- A call's ID and name, beside the answer's head, took the first flush over 256 bytes, and so every later one. Words did not. Such an answer now begins with its role alone. Its end comes no later, since that waits for a tick anyway.
+- Tokens that the node had held back, such as a call's start, all counted in the flush that freed them. They now count for nothing, as when they made no event.
+- Log probabilities had lost the frames that dulled their sizes. They count for those frames again.
+
+Letters now show only where a tick's tokens average about 15 bytes, or 10 in a tick that also opens a call with a long name.
+**Sizes do show whether a phone asks for phrases, and so that it is newer than `3c689641`.** That is one bit of the app, and none of the answer. Hiding it would take the earlier phones' padding for all, at 90 to 160 bytes a token.
 
 ## The phone
 

@@ -2,10 +2,12 @@
 """Estimates how many bits an answer's flush sizes tell of its words, for answers of 100 ticks that all have the same timing.
 
 It prints the mean and the worst over model names of 4 to 64 letters, since each name puts the buckets' edges elsewhere.
+With the argument "scripts", half of the answers are in a script of three bytes a letter, whose tokens average 10 bytes.
 """
-import collections, math, random
+import collections, math, random, sys
 
 LENGTHS = [4, 5, 3, 4, 3, 2, 4, 3, 1, 4, 4, 7, 4, 5, 7, 1, 3, 3, 4, 2]  # of the mock's tokens
+SCRIPTS = [LENGTHS, [3, 4, 6, 7, 7, 10, 10, 13, 13, 16, 22]] if "scripts" in sys.argv else [LENGTHS]
 EVENT, HEAD, ANSWERS = 175, 52, 200  # an event without its model's name and text; what the first flush has besides
 FORMS = {
     "an event a token": lambda name, tokens, letters: tokens * (EVENT + name) + letters,
@@ -13,6 +15,8 @@ FORMS = {
     "phrases": lambda name, tokens, letters: min(tokens, 1) * 15 + letters,
     "a tick, padded": lambda name, tokens, letters: min(tokens, 1) * (EVENT + name) + max(letters, 54 + 8 * tokens),
     "phrases, padded": lambda name, tokens, letters: max(15 + letters, 24 + 8 * tokens),
+    "a tick, 16 a token": lambda name, tokens, letters: min(tokens, 1) * (EVENT + name) + max(letters, 52 + 16 * tokens),
+    "phrases, 16 a token": lambda name, tokens, letters: max(15 + letters, 16 * tokens - 2),
 }
 
 
@@ -30,9 +34,9 @@ def trace(form, name, ticks):
 
 
 print("tokens/s" + "".join("%20s" % form for form in FORMS))
-for rate in 5, 20, 50, 100, 150, 200, 300, 400, 500, 800:
+for rate in 5, 20, 50, 100, 130, 150, 180, 200, 300, 400, 500, 800:
     counts = [int((t + 1) * rate * 0.15) - int(t * rate * 0.15) for t in range(100)]
-    answers = [[(n, sum(random.choices(LENGTHS, k=n))) for n in counts] for _ in range(ANSWERS)]
+    answers = [[(n, sum(random.choices(SCRIPTS[i % len(SCRIPTS)], k=n))) for n in counts] for i in range(ANSWERS)]
     print("%8d" % rate, end="")
     for form in FORMS:
         seen = [collections.Counter(trace(form, name, ticks) for ticks in answers).values() for name in range(4, 65)]

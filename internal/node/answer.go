@@ -49,7 +49,7 @@ type answer struct {
 	head    bhttp.Response
 	fields  bhttp.Fields // the node's own, which follow the engine's in the head
 	pending []byte
-	padding int // that the engine has asked for with it
+	padding int // the least that it counts for
 	next    func([]byte) ([]byte, bool)
 
 	sealed   bool // some chunk has been made, if only of padding
@@ -201,9 +201,10 @@ func (a *answer) flush(b *link.Batch, p []byte) {
 		plain.B = a.head.AppendHead(plain.B, bhttp.Indeterminate)
 		a.started = true
 	}
+	head := len(plain.B)
 	plain.B = bhttp.AppendContent(plain.B, p, a.finished)
 	if a.padding > 0 && len(p) > 0 {
-		a.chunks.Pad(a.padding)
+		a.chunks.Pad(max(head+a.padding-len(plain.B), 0))
 		a.padding = 0
 	}
 	a.seal(b, plain.B, a.finished)

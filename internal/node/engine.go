@@ -59,7 +59,7 @@ type Question struct {
 	Phrases bool
 	// NextTick returns about when the answer first ticks after some time. It is nil outside a node.
 	NextTick func(after time.Time) time.Time
-	// Pad has the next output count for n more bytes when its flush is padded. It is nil outside a node.
+	// Pad adds n bytes to the least that the next flush's output counts for when it is padded. It is nil outside a node.
 	Pad func(n int)
 
 	lease *lease // nil outside a node

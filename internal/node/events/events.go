@@ -74,18 +74,24 @@ func isOnlyText(c chat.Choice) bool {
 		d.Role == "" && d.Refusal == "" && d.Thought() == "" && len(d.ToolCalls) == 0 && d.FunctionCall == nil
 }
 
-// tokenSize is what a token counts for. A tick's tokens seldom average more.
-const tokenSize = 8
+// tokenSize is what a token counts for. A tick's tokens average less even in a script with three bytes a letter.
+const tokenSize = 16
 
-// Padding returns what an event of some size lacks of that of any other with as many tokens. With it the size of a flush follows
-// the number of tokens, and not their letters, nor whether they are words, reasoning or a call.
-func (w *Writer) Padding(size, tokens int) int {
-	frame := len(w.head) + 128
-	if w.marksHead() {
-		frame = 24
+// Weight returns what the next event counts for when its flush is padded. With it the size of a flush follows the number of tokens,
+// and not their letters, nor whether they are words, reasoning or a call. The least room holds the frames of events in phrases.
+func (w *Writer) Weight(tokens int) int {
+	switch {
+	case !w.marksHead():
+		return w.Frame() + tokens*tokenSize
+	case len(w.nextHead) > 1:
+		return len(w.nextHead) + (1+tokens)*tokenSize
+	default:
+		return tokens * tokenSize
 	}
-	return max(frame+tokens*tokenSize-size, 0)
 }
+
+// Frame returns about what a whole event takes besides its output.
+func (w *Writer) Frame() int { return len(w.head) + 128 }
 
 // AppendEnd appends the event with the usage, if there is any, and the stream's last.
 func (w *Writer) AppendEnd(dst []byte, usage *chat.Usage) []byte {

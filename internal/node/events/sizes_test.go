@@ -16,7 +16,7 @@ import (
 func rooms(perTick int, short bool, delta func(text string, first bool) *chat.Output) (rooms []int) {
 	w := NewWriter(chat.Completion{ID: "chatcmpl-0123456789abcdef", Created: 1 << 31, Model: "meta-llama/Llama-3.1-8B-Instruct"}, short)
 	head := bhttp.Response{Status: 200, Header: bhttp.Fields{{Name: "content-type", Value: chat.StreamType}, {Name: envelope.KeptField, Value: envelope.Kept{}.String()}}}
-	least, longest := 256, 1+rand.N(7)
+	least, longest := 256, 1+rand.N(14)
 	for tick := range 20 {
 		var plain []byte
 		text := strings.Repeat("a", 1+rand.N(8))
@@ -26,18 +26,19 @@ func rooms(perTick int, short bool, delta func(text string, first bool) *chat.Ou
 		for range min(tick, 1) * (perTick - 1) {
 			text += strings.Repeat("a", 1+rand.N(longest))
 		}
+		weight := w.Weight(1 + min(tick, 1)*(perTick-1))
 		events := w.AppendChoice(nil, chat.Choice{Delta: delta(text, tick == 0)})
-		padding := w.Padding(len(events), 1+min(tick, 1)*(perTick-1))
 		if tick == 19 {
-			events = w.AppendEnd(w.AppendChoice(events, chat.Choice{Delta: new(chat.Output), FinishReason: new("tool_calls")}), &chat.Usage{PromptTokens: 99999, TotalTokens: 99999})
+			end := w.AppendEnd(w.AppendChoice(nil, chat.Choice{Delta: new(chat.Output), FinishReason: new("tool_calls")}), &chat.Usage{PromptTokens: 99999, TotalTokens: 99999})
+			events, weight = append(events, end...), weight+len(end)
 		}
-		least = layout.Bucket(len(bhttp.AppendContent(plain, events, tick == 19))+padding, least)
+		least = layout.Bucket(max(len(bhttp.AppendContent(plain, events, tick == 19)), len(plain)+weight), least)
 		rooms = append(rooms, least)
 	}
 	return rooms
 }
 
-// Sizes show neither the tokens' lengths, nor whether they are words, reasoning or a call. With phrases and up to 130 tokens a second, they show nothing.
+// Sizes show neither the tokens' lengths, nor whether they are words, reasoning or a call. With phrases and up to 16 tokens a tick, only the last flush may grow.
 func TestTheSizesOfFlushesFollowOnlyTheNumberOfTokens(t *testing.T) {
 	type pace struct {
 		perTick int
@@ -64,7 +65,7 @@ func TestTheSizesOfFlushesFollowOnlyTheNumberOfTokens(t *testing.T) {
 				if seen[at] == nil {
 					seen[at] = got
 				}
-				if !slices.Equal(got, seen[at]) || short && perTick <= 20 && slices.Max(got) != 256 {
+				if !slices.Equal(got, seen[at]) || short && perTick <= 16 && got[18] != 256 {
 					t.Fatalf("%s at %+v has the rooms %v, and another answer %v", kind, at, got, seen[at])
 				}
 			}

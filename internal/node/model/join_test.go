@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
@@ -107,23 +106,6 @@ func TestOneReadOfTheServerMakesOneEvent(t *testing.T) {
 			`{"index":1,"id":"y","type":"function","function":{"name":"g","arguments":"{}"}}]}`
 		if err != nil || !strings.Contains(got.String(), want) || strings.Count(got.String(), "data: ") != 3 {
 			t.Errorf("got %s and %v", got, err)
-		}
-	})
-}
-
-func TestAnEventCountsForItsTokensAndNotItsLetters(t *testing.T) {
-	simulate(t, func(t *testing.T, s *standIn) {
-		weigh := func(text string, tokens int) (size int) {
-			s.says(strings.Repeat(word(text), tokens) + ended("stop") + done)
-			out := new(recorded)
-			q := &node.Question{Method: "POST", Path: chat.Path, Body: []byte(chatOf("q", `"stream":true`)), Phrases: true, Pad: func(n int) { size += n }}
-			if err := s.Answer(t.Context(), q, out); err != nil {
-				t.Fatal(err)
-			}
-			return size + out.Len()
-		}
-		if short, long, more := weigh("a", 30), weigh("abcde", 30), weigh("a", 31); short != long || more <= short {
-			t.Errorf("short tokens count for %d bytes, long ones for %d, and one more for %d", short, long, more)
 		}
 	})
 }

@@ -50,8 +50,14 @@ type eventReply struct {
 	out                node.Answer
 	withUsage, phrases bool
 	events             *events.Writer // nil until the first event
-	pad                func(n int)
+	padding            func(n int)    // the question's Pad
 	buffer             []byte
+}
+
+func (r *eventReply) pad(weight int) {
+	if r.padding != nil {
+		r.padding(weight)
+	}
 }
 
 // begin returns the first event's role, and otherwise nothing.
@@ -65,18 +71,29 @@ func (r *eventReply) begin(e *ending) string {
 }
 
 func (r *eventReply) add(choice chat.Choice, e *ending) error {
-	delta := choice.Output()
-	delta.Role, r.buffer = r.begin(e), r.buffer[:0]
-	if delta.Role != "" && choice.Logprobs != nil { // OpenAI's SDK for JavaScript would count the first event's log probabilities twice
-		r.buffer = r.events.AppendChoice(r.buffer, chat.Choice{Delta: &chat.Output{Role: delta.Role}})
-		delta.Role = ""
+	delta, tokens := choice.Output(), e.unsent
+	delta.Role, r.buffer, e.unsent = r.begin(e), r.buffer[:0], 0
+	weight := r.events.Weight(tokens)
+	switch opening := (chat.Choice{Delta: &chat.Output{Role: delta.Role}}); {
+	case delta.Role == "":
+	case choice.Logprobs != nil: // OpenAI's SDK for JavaScript would count the first event's log probabilities twice
+		r.buffer, delta.Role = r.events.AppendChoice(r.buffer, opening), ""
+	case r.phrases && (len(delta.ToolCalls) > 0 || delta.FunctionCall != nil): // The least room cannot hide a call's ID and name beside the answer's head, so they wait a tick.
+		if err := r.write(r.events.AppendChoice(nil, opening), weight); err != nil {
+			return err
+		}
+		delta.Role, weight = "", 0
 	}
 	r.buffer = r.events.AppendChoice(r.buffer, chat.Choice{Delta: &delta, Logprobs: choice.Logprobs})
-	if r.pad != nil {
-		r.pad(r.events.Padding(len(r.buffer), e.unsent))
+	if choice.Logprobs != nil { // These have no usual size. They weigh as they did when each token had an event.
+		weight = len(r.buffer) + tokens*r.events.Frame()
 	}
-	e.unsent = 0
-	_, err := r.out.Write(r.buffer)
+	return r.write(r.buffer, weight)
+}
+
+func (r *eventReply) write(events []byte, weight int) error {
+	r.pad(weight)
+	_, err := r.out.Write(events)
 	return err
 }
 
@@ -87,7 +104,9 @@ func (r *eventReply) finish(e *ending) error {
 	if !r.withUsage {
 		usage = nil
 	}
-	return r.out.Finish(r.events.AppendEnd(r.events.AppendChoice(nil, chat.Choice{Delta: delta, FinishReason: &e.reason}), usage))
+	end := r.events.AppendEnd(r.events.AppendChoice(nil, chat.Choice{Delta: delta, FinishReason: &e.reason}), usage)
+	r.pad(len(end))
+	return r.out.Finish(end)
 }
 
 // A wholeReply sends a chat that the app did not ask to have streamed, once it has ended.

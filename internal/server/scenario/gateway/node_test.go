@@ -117,10 +117,10 @@ func TestAFlushThatItsEngineHasPaddedIsLargerForGood(t *testing.T) {
 	simulateNode(t, "", func(t *testing.T, n direct) {
 		n.engine = func(_ context.Context, q *node.Question, a node.Answer) error {
 			a.Write([]byte("x"))
-			for _, padding := range []int{0, 0, 300, 0, 0} {
+			for i, padding := range []int{0, 256, 257, 0, 0} {
 				time.Sleep(time.Until(q.NextTick(time.Now())) + time.Millisecond)
 				q.Pad(padding)
-				a.Write([]byte("x"))
+				a.Write([]byte(strings.Repeat("x", 200/(1+i))))
 			}
 			time.Sleep(time.Until(q.NextTick(time.Now())) + time.Millisecond)
 			return nil
