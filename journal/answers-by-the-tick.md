@@ -42,7 +42,8 @@ Those waits are the user's, and 1.8 ms of a core is little beside 16 s of a GPU'
 
 | Question | What ships, and why |
 |---|---|
-| Who reads? | The answer's own goroutine, 10 ms before its tick. Reading on the wheel would save that wake-up, but a costly answer would then delay the others' chunks |
+| Who reads? | The answer's own goroutine, 20 ms before its tick. Reading on the wheel would save that wake-up, but a costly answer would then delay the others' chunks |
+| Why 20 ms? | It was 10, which is just the slack that a node gives its timers, while the wheel's timer is exact. With one answer open, 20 of 104 reads then came after their tick, and their tokens were two paces old on leaving. With 20 ms, side by side, none did. The table above was measured with 10 |
 | Why leave Go's poller? | It wakes a thread for each of the server's writes, even if no goroutine waits |
 | Does an answer's end wait for a tick? | No. The poller holds an epoll instance that watches only for the hang-up. A prototype without that kept the slot for up to a tick more, and would have delayed whole answers as long |
 | And the first output? | Reads are paced only once something has left. A whole answer with stop strings is never paced, since any token may end it |

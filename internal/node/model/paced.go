@@ -3,13 +3,16 @@ package model
 import (
 	"context"
 	"time"
+
+	"larchmere.example/blindlot/internal/server/economy"
 )
 
 // Nothing leaves a node between an answer's ticks. So once an answer flows, the node reads the server's socket only just before each tick,
 // or when the server hangs up. The server's writes then wake nothing.
 
-// readLead is how long before a tick the socket is read. That is time for one core to read a thousand answers that share the tick.
-const readLead = 10 * time.Millisecond
+// readLead is how long before a tick the socket is read. The reader's timer may be late by the node's slack, which the wheel's never is.
+// The rest is time for one core to read a thousand answers that share the tick.
+const readLead = economy.TimerSlack + 10*time.Millisecond
 
 // A pacer says when the node next needs the events of one user's answer.
 type pacer struct {

@@ -16,6 +16,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/node"
+	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
 )
@@ -124,6 +125,13 @@ func TestAPacedAnswerStopsItsServerWhenThePhoneGoes(t *testing.T) {
 	<-a.gone
 	if err := <-a.result; !errors.Is(err, context.Canceled) {
 		t.Error(err)
+	}
+}
+
+// A read that comes after its tick makes its tokens wait for the next.
+func TestAReadIsInTimeThoughItsTimerIsAsLateAsItMayBe(t *testing.T) {
+	if spare := readLead - economy.TimerSlack; spare < 5*time.Millisecond {
+		t.Errorf("a late timer leaves a read only %v", spare)
 	}
 }
 
