@@ -42,4 +42,4 @@ People's gaps of minutes are capped at one, or no chat would have a later turn w
 Give it 200 s. The only pair is two runs of 20 s on three overloaded cores, with answers capped at 300 tokens: the node took 20,500 µs an answer on `3c689641`, and 10,700 with paced reads.
 
 The node is the largest part. In a profile at 150 open answers a node, reading the server's stream was 41% of its time, the pacing wheel 16%, and the runtime's monitor thread 10%. System calls were 31%.
-A chunk's oldest token was 316 ms old at p99, which is two paces. It was 210 ms in a run of `small`. The cause has not been traced.
+A chunk's oldest token was 316 ms old at p99, which is two paces. It was 210 ms in a run of `small`. Reads [were missing their tick](answers-by-the-tick.md#how-it-works), by the slack of the node's timers. These runs came before that was mended.

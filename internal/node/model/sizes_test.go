@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/wire/bhttp"
@@ -59,7 +59,7 @@ func roomsOf(t *testing.T, s *standIn, model string, phrases bool, perTick int, 
 	s.answer = func(w http.ResponseWriter, _ *http.Request, _ string) {
 		send(w, event(true))
 		for tick := range 6 {
-			if time.Sleep(time.Millisecond); tick > 0 {
+			if synctest.Wait(); tick > 0 {
 				out.tick(false)
 			}
 			var events strings.Builder
