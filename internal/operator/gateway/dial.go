@@ -41,9 +41,9 @@ func (s *seats) dialLimit() time.Duration { return dialTime + dialTrips*s.lag() 
 
 // turnToDial waits for room among the dials under way. A seat that phones may use leaves the slower queue as soon as it is wanted.
 func (s *seats) turnToDial(to *seat) (done func()) {
-	queue, turn := s.dials.sound, turnTime
-	if to.hung.Load() {
-		queue, turn = s.dials.hung, turnTime+s.lag()/4 // The handshakes of a zone that returns must not lengthen a queue.
+	queue, returning := s.dials.sound, to.hung.Load()
+	if returning {
+		queue = s.dials.hung
 	}
 	for waiting := true; waiting; {
 		var wanted chan struct{}
@@ -55,9 +55,13 @@ func (s *seats) turnToDial(to *seat) (done func()) {
 			waiting = false
 		case <-wanted:
 			if to.listed.Load() {
-				queue, turn = s.dials.sound, turnTime
+				queue = s.dials.sound
 			}
 		}
+	}
+	turn := turnTime
+	if returning {
+		turn += s.lag() / 2 // The handshakes of a zone that returns must not lengthen a queue, whichever way they came.
 	}
 	leave := sync.OnceFunc(func() { <-queue })
 	timer := time.AfterFunc(turn, leave)

@@ -167,7 +167,7 @@ const behindAfter = 3 * time.Second
 
 // announce ends a tick, and tells the relays of any change in the gateway's state.
 func (g *gateway) announce(r admit.Reading) {
-	g.load.Store(uint32(hop.LoadOf(max(r.Load(), g.networkLoad()))))
+	g.load.Store(uint32(hop.LoadOf(max(r.Load(), g.window.step(g.networkLoad(), g.underWay.Load())))))
 	g.seats.judgePools(g.ledger.Full())
 	g.relays.SampleBacklog()
 	g.relays.Announce()

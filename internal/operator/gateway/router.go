@@ -29,6 +29,7 @@ type router struct {
 	room     room
 	uploads  uploadMeter
 	underWay atomic.Int64
+	window   window
 
 	outcomes                            outcome.Counts
 	answered, bundles, parts, abandoned prometheus.Counter
