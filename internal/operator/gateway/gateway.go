@@ -128,7 +128,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.seats.report(background, control, g.ledgerReport)
+		g.seats.report(background, control, g.ownReport)
 		return nil
 	})
 	group.Go(func() error {

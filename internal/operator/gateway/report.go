@@ -15,7 +15,7 @@ const lookEvery = servertiming.GatewayReport / 3
 
 // report tells the controller which seats this gateway reaches, until ctx ends. The controller
 // lists a seat only while most gateways do, since phones reach seats through them alone.
-func (s *seats) report(ctx context.Context, control *api.Client, ledger func() api.Report) {
+func (s *seats) report(ctx context.Context, control *api.Client, rest func() api.Report) {
 	var sent manifest.Roster
 	var sentAt time.Time
 	var directory uint64
@@ -26,7 +26,7 @@ func (s *seats) report(ctx context.Context, control *api.Client, ledger func() a
 			continue
 		}
 		sent, sentAt = reached, time.Now()
-		report := ledger()
+		report := rest()
 		report.Reached = reached
 		doubts, err := control.Report(ctx, report)
 		if err != nil {
@@ -47,9 +47,10 @@ func (s *seats) report(ctx context.Context, control *api.Client, ledger func() a
 	}
 }
 
-// ledgerReport says what the gateway reaches of the ledger. The controller maps a shard away once most gateways have missed it for a while.
-func (g *gateway) ledgerReport() api.Report {
-	report := api.Report{NoLedger: !g.ledger.Reachable()}
+// ownReport says whether the gateway has had a queue, and what it reaches of the ledger.
+// The controller maps a shard away once most gateways have missed it for a while.
+func (g *gateway) ownReport() api.Report {
+	report := api.Report{Queued: g.window.queuedLately(), NoLedger: !g.ledger.Reachable()}
 	report.VotingShards, report.StoppedShards = g.ledger.Shards()
 	return report
 }

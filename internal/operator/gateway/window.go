@@ -14,6 +14,8 @@ const (
 	calmTicks = 30
 	// The share of questions that are refused is averaged over shareTicks.
 	shareTicks = 20
+	// A link that a queue has ended is back within lateTicks of that queue's end.
+	lateTicks = 200
 )
 
 // A window bounds the open requests while there is a queue in the gateway's own network.
@@ -24,6 +26,7 @@ const (
 type window struct {
 	places         atomic.Int64 // 0 while there is no bound
 	asked, refused atomic.Int64 // in this tick
+	lately         atomic.Int64 // ticks for which the last queue still counts as recent
 
 	// Only step uses these.
 	size                float64 // at which the queue has been at its aim
@@ -43,11 +46,16 @@ func (w *window) admits(open int64) bool {
 	return open <= places
 }
 
+func (w *window) queuedLately() bool { return w.lately.Load() > 0 }
+
 // step ends a tick. It returns the load for the relays, which is over 1 while questions are refused, since a relay refuses them at less cost.
 func (w *window) step(queue float64, open int64) (load float64) {
 	asked, refused := w.asked.Swap(0), w.refused.Swap(0)
 	w.questions += (float64(asked) - w.questions) / shareTicks
 	w.refusals += (float64(refused) - w.refusals) / shareTicks
+	if w.lately.Add(-1); queue >= onset {
+		w.lately.Store(lateTicks)
+	}
 	if w.unqueued++; queue > 0 {
 		w.unqueued = 0
 	}

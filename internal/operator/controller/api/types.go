@@ -46,6 +46,8 @@ type Sender struct {
 type Report struct {
 	Sender
 	Reached manifest.Roster `json:"reached"`
+	// Queued says that the gateway's own network has lately had a queue, behind which a sound node can seem silent.
+	Queued bool `json:"queued,omitempty"`
 	// NoLedger says that the gateway can spend no token.
 	NoLedger bool `json:"no_ledger,omitempty"`
 	// VotingShards lists the shards of its config of which the gateway reaches a voting quorum just now, and StoppedShards the others.

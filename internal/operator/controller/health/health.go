@@ -278,7 +278,7 @@ func (t *Table) judge(now time.Time, elapsed time.Duration, pool *trend, region 
 		}
 		*s = Seat{SeatHealth: r.SeatHealth, Zone: r.zone, Heard: t.heard(now, r), Silent: r.quiet >= t.patience()}
 		s.Gone, s.Quiet = t.gone(r) && !t.Outheard, r.quiet
-		s.Reach = jury.reach(seat, s)
+		s.Reach = jury.reach(seat, s, r.Ready && !t.overdue(now, r))
 		s.Gone = s.Gone && (s.Reach != Reached || t.awake-r.awakeAt >= handOverAfter)
 		s.Missed = jury.missedByAll(seat)
 		r.missedFor += elapsed

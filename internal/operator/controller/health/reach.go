@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -47,6 +48,7 @@ type report struct {
 	onlyZone bool
 	at       time.Time
 	spends   bool // its gateway reaches the ledger
+	queued   bool // as in api.Report
 }
 
 // Report notes which seats a gateway reaches, and returns those that it should look at again.
@@ -55,7 +57,7 @@ func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
 	if last := t.gateways[from.Name]; last.reached != r.Reached || last.spends == r.NoLedger {
 		t.stirred = now
 	}
-	t.gateways[from.Name] = report{r.Reached, from.Zone, from.OnlyZone, now, !r.NoLedger}
+	t.gateways[from.Name] = report{r.Reached, from.Zone, from.OnlyZone, now, !r.NoLedger, r.Queued}
 	key := viewpoint{r.Reached, t.Atlas.Zones[from.Zone]}
 	doubts, known := t.doubts[key]
 	if !known {
@@ -95,6 +97,11 @@ type jury struct {
 	reporting, counted []report
 	// ofReporting and ofCounted say how many of those reach each seat.
 	ofReporting, ofCounted tally
+	// sure holds the counted reports of gateways that have had no queue of their own.
+	sure   []report
+	ofSure tally
+	// standing holds the zones in which most seats are reached. It is nil if all counted reports are sure.
+	standing map[string]bool
 	// quorate says that at least half of the gateways report.
 	quorate bool
 	// absent says that none has for a long time.
@@ -125,16 +132,44 @@ func (t *Table) convene(now time.Time, region string, seats []attest.Seat, liste
 		}
 	}
 	j.ofReporting, j.ofCounted = newTally(j.reporting), newTally(j.counted)
+	j.sure = slices.DeleteFunc(slices.Clone(j.counted), func(r report) bool { return r.queued })
+	if j.ofSure = newTally(j.sure); len(j.sure) < len(j.counted) {
+		j.standing = t.standingZones(j, seats, listed)
+	}
 	j.quorate = 2*len(j.reporting) >= expected
 	j.absent = expected == 0 && now.Sub(t.began) > firstReport
 	return j
+}
+
+func (t *Table) standingZones(j jury, seats []attest.Seat, listed []bool) map[string]bool {
+	lead, standing := map[string]int{}, map[string]bool{}
+	for i, seat := range seats {
+		switch zone := t.seats[seat].zone; {
+		case !listed[i] && !t.seats[seat].Ready: // Those that were just evicted still count.
+		case 2*j.ofCounted.reaching(seat) >= len(j.counted):
+			lead[zone]++
+		default:
+			lead[zone]--
+		}
+	}
+	for zone, n := range lead {
+		standing[zone] = n > 0
+	}
+	return standing
+}
+
+// excuses reports whether a seat may be missed only for the gateways' own queues: those that have none are no majority
+// against it, and its zone stands.
+func (j jury) excuses(seat attest.Seat, s *Seat) bool {
+	return j.standing[s.Zone] && 2*(len(j.sure)-j.ofSure.reaching(seat)) <= len(j.counted)
 }
 
 // size returns the number of gateways that vote: those that count or, if none does, all that report.
 func (j jury) size() int { return cmp.Or(len(j.counted), len(j.reporting)) }
 
 // reach gives the verdict on one seat. With no gateway to ask, the leader's own hearing decides, while it hears most platforms.
-func (j jury) reach(seat attest.Seat, s *Seat) Reach {
+// vouched says that the seat's platform has missed no heartbeat, and says that its node answers.
+func (j jury) reach(seat attest.Seat, s *Seat, vouched bool) Reach {
 	voters, votes := j.counted, j.ofCounted
 	// Gateways that do not count can still vouch for what they do reach, so the one that does count cannot outvote them.
 	if len(voters) == 0 || 2*j.ofReporting.reaching(seat) > len(j.reporting) {
@@ -149,7 +184,7 @@ func (j jury) reach(seat attest.Seat, s *Seat) Reach {
 		return Reached
 	case j.absent && s.Silent && !j.deaf:
 		return Lost
-	case 2*yes == len(voters) || !j.quorate:
+	case 2*yes == len(voters) || !j.quorate || vouched && j.excuses(seat, s):
 		return Unknown
 	case len(j.counted) > 0:
 		return Lost

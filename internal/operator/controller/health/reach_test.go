@@ -59,3 +59,36 @@ func TestANewLeaderDoubtsNoSeatWhoseHeartbeatItHasYetToRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewaysOwnQueueEvictsNoSeatWhosePlatformVouchesForIt(t *testing.T) {
+	const seats, missed = 12, attest.Seat(0)
+	zoneOf := func(seat attest.Seat) string { return fmt.Sprint("zone-", seat/4) }
+	for name, c := range map[string]struct {
+		queued        int // of three gateways
+		unreached     int // the first seats
+		platformQuiet bool
+		want          Reach
+	}{
+		"no gateway has a queue":   {0, 1, false, Lost},
+		"a majority has none":      {1, 1, false, Lost},
+		"most have one":            {2, 1, false, Unknown},
+		"its platform is quiet":    {3, 1, true, Lost},
+		"its zone is lost with it": {3, 4, false, Lost},
+	} {
+		now, listed := time.Now(), slices.Repeat([]bool{true}, seats)
+		table := New(now)
+		table.Judge(now, listed)
+		for seat := range attest.Seat(seats) {
+			if seat != missed || !c.platformQuiet {
+				table.Heartbeat(now, Platform{Name: fmt.Sprint(seat)}, api.Heartbeat{Zone: zoneOf(seat), Seats: []api.SeatHealth{{Seat: seat, Ready: true}}})
+			}
+		}
+		for g := range 3 {
+			reached := manifest.FirstSeats(seats).Without(manifest.FirstSeats(c.unreached))
+			table.Report(now, Gateway{Name: fmt.Sprint(g)}, api.Report{Reached: reached, Queued: g < c.queued})
+		}
+		if got := table.Judge(now, listed).Seats[missed].Reach; got != c.want {
+			t.Errorf("%s: the verdict is %v, want %v", name, got, c.want)
+		}
+	}
+}

@@ -223,3 +223,36 @@ func TestKnownIssueARouteOfOver600msIsTakenForAQueue(t *testing.T) {
 		known.Issue(w.t, slices.ContainsFunc(w.askSteadily(6*time.Second), overloaded), "an idle gateway said that it is overloaded")
 	})
 }
+
+// Behind a queue of 200 ms, real kernels send every packet twice. No relay refuses anything here, as for questions that were prepared.
+func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 40, Node: `{"slots": 100}`}, func(w *bed) {
+		w.engine = repeats(20)
+		var packets atomic.Int64
+		w.Net.Watch(func(p simnet.Packet) {
+			if p.From == w.gateway.Name || p.To == w.gateway.Name {
+				packets.Add(1)
+			}
+		})
+		time.Sleep(8 * time.Second) // The gateway times the way to each node.
+		w.askSteadily(4 * time.Second)
+		packets.Store(0)
+		w.askSteadily(time.Second)
+		w.Net.LimitPackets(w.gateway.Name, int(packets.Load())*85/100)
+		w.askSteadily(5 * time.Second)
+
+		var calls []*call
+		var lags []float64
+		for range 40 {
+			calls = append(calls, w.askSteadily(200*time.Millisecond)...)
+			lags = append(lags, w.gateway.Gauge("blindlot_gateway_lag_seconds"))
+		}
+		time.Sleep(5 * time.Second)
+		asked := len(calls)
+		answered := len(slices.DeleteFunc(calls, func(c *call) bool { return c.refusal() != nil }))
+		slices.Sort(lags)
+		if t.Log(lags[len(lags)/2], answered, asked); lags[len(lags)/2] >= 0.2 || answered < asked/2 {
+			t.Errorf("the median lag was %v s, and %d of %d questions were answered", lags[len(lags)/2], answered, asked)
+		}
+	})
+}
