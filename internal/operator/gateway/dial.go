@@ -28,21 +28,24 @@ const (
 	// Seats whose last dial hung have a queue of their own, so that a lost zone delays no other seat's dial, and costs at most
 	// 400 dials and 256 hurried ones a second. Once the zone is back each dial ends at once, and both queues empty.
 	maxHungDials, maxHurried = 4, 64
+	// A zone's return takes thousands of handshakes, and its gateways' networks may be full. So those handshakes, and any behind
+	// a queue, go only as fast as they end: maxHandshakes at a time. One stops counting after handshakeTurn and the lag.
+	maxHandshakes, handshakeTurn = 8, 250 * time.Millisecond
 )
 
 // dialQueues hold a token for each dial under way.
-type dialQueues struct{ sound, hung, hurried chan struct{} }
+type dialQueues struct{ sound, hung, hurried, handshakes chan struct{} }
 
 func newDialQueues() dialQueues {
-	return dialQueues{make(chan struct{}, maxDials), make(chan struct{}, maxHungDials), make(chan struct{}, maxHurried)}
+	return dialQueues{make(chan struct{}, maxDials), make(chan struct{}, maxHungDials), make(chan struct{}, maxHurried), make(chan struct{}, maxHandshakes)}
 }
 
 func (s *seats) dialLimit() time.Duration { return dialTime + dialTrips*s.lag() }
 
 // turnToDial waits for room among the dials under way. A seat that phones may use leaves the slower queue as soon as it is wanted.
 func (s *seats) turnToDial(to *seat) (done func()) {
-	queue, returning := s.dials.sound, to.hung.Load()
-	if returning {
+	queue := s.dials.sound
+	if to.hung.Load() {
 		queue = s.dials.hung
 	}
 	for waiting := true; waiting; {
@@ -59,10 +62,21 @@ func (s *seats) turnToDial(to *seat) (done func()) {
 			}
 		}
 	}
-	turn := turnTime
-	if returning {
-		turn += s.lag() / 2 // The handshakes of a zone that returns must not lengthen a queue, whichever way they came.
+	s.turnToShake(to.hung.Load())() // A connection that had to wait for its handshake would run out of time.
+	return leaveAfter(queue, turnTime)
+}
+
+// turnToShake waits for room among the handshakes that are rationed.
+func (s *seats) turnToShake(returning bool) (done func()) {
+	if !returning && s.lag() == 0 {
+		return func() {}
 	}
+	s.dials.handshakes <- struct{}{}
+	return leaveAfter(s.dials.handshakes, handshakeTurn+s.lag())
+}
+
+// leaveAfter takes a token out of queue once its turn is over, or done is called.
+func leaveAfter(queue chan struct{}, turn time.Duration) (done func()) {
 	leave := sync.OnceFunc(func() { <-queue })
 	timer := time.AfterFunc(turn, leave)
 	return func() {
@@ -74,9 +88,11 @@ func (s *seats) turnToDial(to *seat) (done func()) {
 // dial makes a link to the node at the seat's address, or through that to a former node if a port is given.
 func (s *seat) dial(ctx context.Context, all *seats, former nodestate.Port, options link.Options) (*link.Link, error) {
 	conn, err := s.openConn(ctx, all.dials.hurried)
-	if s.hung.Store(os.IsTimeout(err)); err != nil {
+	returning := s.hung.Swap(os.IsTimeout(err))
+	if err != nil {
 		return nil, err
 	}
+	defer all.turnToShake(returning)()
 	config := all.id.ClientConfig(mtls.Peer{Role: mtls.Node, Name: mtls.NodeName(uint32(s.number))})
 	if former != 0 {
 		if err := tunnel(ctx, conn, config.Clone(), former); err != nil {

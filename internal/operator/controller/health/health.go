@@ -153,7 +153,8 @@ type record struct {
 	missedFor    time.Duration
 	unreachedFor time.Duration
 	roseAt       time.Time // when it last came up in a start
-	missedAt     time.Time // when some gateway first missed the seat, if one still does
+	missedAt     time.Time // when some gateway first lost the seat, if one still misses it
+	droppedAt    time.Time // when a gateway's report last left it out, after one that had it
 }
 
 // New returns the table of a leader whose term begins now.

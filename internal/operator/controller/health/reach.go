@@ -56,6 +56,11 @@ type report struct {
 func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
 	if last := t.gateways[from.Name]; last.reached != r.Reached || last.spends == r.NoLedger {
 		t.stirred = now
+		for _, seat := range last.reached.Without(r.Reached).Seats() {
+			if int(seat) < len(t.seats) {
+				t.seats[seat].droppedAt = now
+			}
+		}
 	}
 	t.gateways[from.Name] = report{r.Reached, from.Zone, from.OnlyZone, now, !r.NoLedger, r.Queued}
 	key := viewpoint{r.Reached, t.Atlas.Zones[from.Zone]}
@@ -244,7 +249,7 @@ func (t tally) reaching(seat attest.Seat) (n int) {
 	return n
 }
 
-// suspect returns the listed seats that some gateway misses, whose platform is late, or whose
+// suspect returns the listed seats that some gateway has lost, whose platform is late, or whose
 // zone is losing seats.
 func (t *Table) suspect(now time.Time, seats []attest.Seat, listed []bool, j jury) (suspects []attest.Seat) {
 	losses := map[string]int{}
@@ -254,7 +259,10 @@ func (t *Table) suspect(now time.Time, seats []attest.Seat, listed []bool, j jur
 		case !listed[i] || j.ofCounted.reaching(seat) == len(j.counted):
 			r.missedAt = time.Time{}
 		case r.missedAt.IsZero():
-			r.missedAt = now
+			// A gateway that has yet to reach a seat, as after a cut, has no news of it. A new leader cannot tell which it is.
+			if now.Sub(r.droppedAt) < reportLife+newsTime || now.Sub(t.began) < gatewayMemory {
+				r.missedAt = now
+			}
 		case now.Sub(r.missedAt) < newsTime:
 			losses[r.zone]++
 		}

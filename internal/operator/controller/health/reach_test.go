@@ -92,3 +92,31 @@ func TestAGatewaysOwnQueueEvictsNoSeatWhosePlatformVouchesForIt(t *testing.T) {
 		}
 	}
 }
+
+// A zone's gateways come back from a cut with thousands of links to make, and the others may have no room for pings.
+func TestOnlyASeatThatAGatewayHasLostIsDoubted(t *testing.T) {
+	const seats = 12
+	now, listed, all := time.Now(), slices.Repeat([]bool{true}, seats), manifest.FirstSeats(seats)
+	table, beat := New(now), api.Heartbeat{Zone: "zone"}
+	for _, seat := range all.Seats() {
+		beat.Seats = append(beat.Seats, api.SeatHealth{Seat: seat, Ready: true})
+	}
+	doubtsAfter := func(returning manifest.Roster) (doubts manifest.Roster) {
+		for range 3 {
+			now = now.Add(100 * time.Millisecond)
+			table.Heartbeat(now, Platform{Name: "platform"}, beat)
+			table.Report(now, Gateway{Name: "returning"}, api.Report{Reached: returning})
+			table.Judge(now, listed)
+			doubts = table.Report(now, Gateway{Name: "sound"}, api.Report{Reached: all}).Seats
+		}
+		return doubts
+	}
+	table.Judge(now, listed)
+	now = now.Add(time.Minute)
+	if doubts := doubtsAfter(manifest.FirstSeats(9)); doubts.Len() > 0 {
+		t.Errorf("%v are doubted while a gateway has yet to reach three", doubts)
+	}
+	if doubts := doubtsAfter(manifest.FirstSeats(7)); doubts != all {
+		t.Errorf("only %v of the zone are doubted once it has lost two", doubts)
+	}
+}

@@ -227,7 +227,7 @@ func TestKnownIssueARouteOfOver600msIsTakenForAQueue(t *testing.T) {
 // Behind a queue of 200 ms, real kernels send every packet twice. No relay refuses anything here, as for questions that were prepared.
 func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) {
 	new(bed).play(t, world.Config{Seats: 40, Node: `{"slots": 100}`}, func(w *bed) {
-		w.engine = repeats(20)
+		w.engine = repeats(40)
 		var packets atomic.Int64
 		w.Net.Watch(func(p simnet.Packet) {
 			if p.From == w.gateway.Name || p.To == w.gateway.Name {
@@ -235,7 +235,7 @@ func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) 
 			}
 		})
 		time.Sleep(8 * time.Second) // The gateway times the way to each node.
-		w.askSteadily(4 * time.Second)
+		w.askSteadily(5 * time.Second)
 		packets.Store(0)
 		w.askSteadily(time.Second)
 		w.Net.LimitPackets(w.gateway.Name, int(packets.Load())*85/100)
@@ -247,7 +247,7 @@ func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) 
 			calls = append(calls, w.askSteadily(200*time.Millisecond)...)
 			lags = append(lags, w.gateway.Gauge("blindlot_gateway_lag_seconds"))
 		}
-		time.Sleep(5 * time.Second)
+		time.Sleep(6 * time.Second)
 		asked := len(calls)
 		answered := len(slices.DeleteFunc(calls, func(c *call) bool { return c.refusal() != nil }))
 		slices.Sort(lags)
