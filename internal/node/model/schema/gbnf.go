@@ -190,7 +190,9 @@ func AnyBut(r rune) string { return spellClass(without(everyCharacter, r, r)) + 
 // Space matches the white space that encoders and models put between tokens. It is bounded, since a model
 // that may not write what it prefers often falls back on white space, and would never stop.
 func (g *Grammar) Space() string {
-	return g.Either(append([]string{Row(), `" "`, g.Either(`"\r"? "\n"`) + `{1,2} [ \t]{0,128}`}, g.gaps...)...)
+	// These are up to 128 blanks. vLLM takes a millisecond to compile each place in a counted class, so they are counted in eights.
+	indent := g.Either(`[ \t]{8}`) + `{0,15} [ \t]{0,8}`
+	return g.Either(append([]string{Row(), `" "`, g.Either(`"\r"? "\n"`) + `{1,2} ` + indent}, g.gaps...)...)
 }
 
 // End matches the white space after a whole answer. It is short, since a model that may not go on would fill any that it is given.

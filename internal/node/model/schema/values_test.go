@@ -278,3 +278,18 @@ func TestAModelIsShownWhichObjectsItsGrammarCloses(t *testing.T) {
 		}
 	}
 }
+
+// vLLM's time to compile a grammar grows with the largest count of a class, and each chat waits for that.
+func TestAnIndentHasUpTo128BlanksWithNoLongCount(t *testing.T) {
+	g := NewGrammar()
+	grammar := g.Root(g.Value(chat.Schema(`{"type":"array"}`)))
+	m := machineOf(t, grammar)
+	for blanks := range 140 {
+		if got := m.matches("[\n" + strings.Repeat(" \t ", blanks)[:blanks] + "1]"); got != (blanks <= 128) {
+			t.Errorf("%d blanks are allowed: %t", blanks, got)
+		}
+	}
+	if long := regexp.MustCompile(`\]\{(\d+,)?\d\d+\}`).FindString(string(grammar)); long != "" {
+		t.Errorf("the grammar has a class with the count %s", long)
+	}
+}
