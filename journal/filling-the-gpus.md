@@ -35,6 +35,19 @@ Full use is 4,100 tokens a second. Our best design reached 4,116, and one balanc
 
 With the former balancer and no probes it gives 30% at 250 ms, where the first gave 34%. At 1 s it is kinder: 95% against 90%, with all seats sound.
 
+**The next three sections flatter every wait.** Their GPU let a prompt join the very next step. vLLM by default plans each step while the one before runs, so a prompt misses one more.
+The simulation now does that too. These are p99 waits in ms on the default fleet, with fresh seeds:
+
+| Design | Seed | At 82% use | At 97% |
+|---|---|---|---|
+| Joining the next step | 777 | 166 | 271 |
+| **Planning a step ahead** | 777 | **223** | **340** |
+| | 31337 | 223 | 347 |
+| The same with no resting | 777 | 296 | 386 |
+| With steps of 2,048 tokens | 777 | 303 | |
+
+So both targets hold as built, but 250 ms at 82% needs resting and steps of 8,192 tokens. No wait here has the fabric's own time, or vLLM's for a template, tokens or a grammar, though half of the chats are loops of tools.
+
 ## What each part gains
 
 These are p99 waits in ms, on six sound seats of eight GPUs, with seed 1.
@@ -78,7 +91,7 @@ One seat of 50 is slow. Use counts its GPUs too. The rules were tuned on seed 1 
 | Steps of 2,048 tokens | 505 | 81.6% | 252 | 96.6% | 361 | 3.5 |
 | | 505 | 80.1% | 246 | | | 2.3 |
 
-Either resting or early refusals meets both targets. As built, at most 0.02% of turns move, and no question ends as busy. The last half hour of each run is measured, so the minute before a seat first rests is not.
+Either resting or early refusals met both targets there. As built, at most 0.02% of turns move, and no question ends as busy. The last half hour of each run is measured, so the minute before a seat first rests is not.
 **High use slows answers:** from 133 tokens a second at 27% to 53 at 82% and 27 at 97%.
 
 ## Overload
@@ -95,11 +108,28 @@ Memory fills before the slots do, and then every turn waits inside vLLM while th
 Limits of 75% and 80% spent phones' budgets at 98% use, and lost questions there, for no shorter wait.
 The node knows a chat by its cache's secret, which changes when the history is edited or the app restarts. Such a turn counts as new. We learned that from a test in which an open chat was refused.
 
+The first row's gain holds only just under the limit. At 2.8 turns a second, with seed 777, the p99 is 3.4 s and 0.6% of turns end as busy.
+
+## One user against a seat
+
+Refusals first followed the balancer's estimate of memory, which is the gauge plus every prompt with no answer yet. One user could so close a seat to all new chats, and make their phones pay redraws:
+
+| How | Now |
+|---|---|
+| Prompts that were only held, or were mostly bytes that the template drops, counted in full. One that was being read counted twice | Only the gauge decides a refusal. In overload 6.1% of turns end as busy, for 6.4%, and still no open chat's |
+| A gauge that came just after the last turn had left stayed until a known chat came back, since no idle server is polled | An idle server takes no word |
+| One or two long chats fill a small GPU | Over a quarter of the slots must be taken too |
+| A long prompt held the others while vLLM compiled its grammar, for up to 10 s | A prompt with a grammar neither waits nor holds |
+
+A user who pays for that many long chats at once still fills a seat, since a node cannot tell them from many users'. A long prompt whose answer has no text still holds the next for 10 s.
+
 ## On the real vLLM
+
+With a cache of 1,408 tokens and ten long answers, the node was not crowded at a gauge of 80%, refused new chats and no open one within 2 s of 100%, and took them again a second after the answers were cancelled. That was one run by hand.
 
 `make e2e-vllm` sends three prompts of about 1,000 tokens through the node, and then a short one. Steps have 256 tokens, so the platform's chunk is 192.
 On three busy cores the short one was answered after 2.5 s, and the long ones after 5.4, 9.1 and 13.1 s.
 An earlier trial straight to vLLM, with prompts of 2,000 tokens, gave the short one 16.8 s in the order of arrival and 13.0 s with a chunk alone, against 5.7 and 11.4 s for the first long one.
 
 The chunk must break no release. vLLM does not start if it is longer than the context. With some models it must read a photo in one step, and one that is larger than the chunk would wait for ever.
-So the platform reads the model's `config.json`, and gives those no chunk. We found both in vLLM's source, and ran neither.
+So the platform reads the model's `config.json`, and gives those no chunk. We found both in vLLM's source. A chunk equal to the context ran, and no model with such photos has.

@@ -33,7 +33,17 @@ These are medians of 100 first tokens, in ms over the bare mock's 31 to 35, on t
 
 **With 20 tools the target is missed.** The node takes 18 to 20 ms of CPU there, against 3 without tools. About 12 ms check the schemas and write 54 KB of grammar, which has a rule for each set of optional properties that may have come.
 That must be done before the request. A cache across chats would let one phone time another's tools, and a smaller grammar would let a model repeat a property. By proportion, about five such tools fit the target.
-The mock compiles no grammar. A real vLLM does, for each chat, and that was not timed.
+The mock compiles no grammar. A real vLLM does, for each turn, and that dwarfs the node's part: xgrammar took 420 ms of CPU for these tools, and 350 for one, with 49,152 tokens.
+About 135 ms of that were the 128 places of the indent's `[ \t]{0,128}`, so it is now counted in eights, which allows the same texts. These are ms of CPU for one required call:
+
+| The indent | Compilation | A token's mask, mean |
+|---|---|---|
+| `[ \t]{0,128}` | 155 | 0.05 to 0.07 |
+| `[ \t]*`, in which a model could go on for ever | 14 | 0.04 to 0.05 |
+| **Up to 15 rules of eight, and then up to eight** | **20** | 0.06 to 0.07 |
+| The same in the other order | 21 | 0.09 to 0.10 |
+
+Where a call is optional, about 145 ms more go to the rules that tell a call from a mention of its mark. Those are unchanged.
 
 A model that reasons, in a release with no `--reasoning-parser`, still has its whole prompt rendered once more, since a word in any message may switch the reasoning off.
 
