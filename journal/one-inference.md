@@ -43,7 +43,7 @@ About 135 ms of that were the 128 places of the indent's `[ \t]{0,128}`, so it i
 | **Up to 15 rules of eight, and then up to eight** | **20** | 0.06 to 0.07 |
 | The same in the other order | 21 | 0.09 to 0.10 |
 
-Where a call is optional, about 145 ms more go to the rules that tell a call from a mention of its mark. Those are unchanged.
+Those tools now take 290 ms, and one 230. Where a call is optional, about 145 ms go to the rules that tell a call from a mention of its mark. Those are unchanged.
 
 A model that reasons, in a release with no `--reasoning-parser`, still has its whole prompt rendered once more, since a word in any message may switch the reasoning off.
 
