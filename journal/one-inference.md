@@ -45,6 +45,8 @@ About 135 ms of that were the 128 places of the indent's `[ \t]{0,128}`, so it i
 
 Those tools now take 290 ms, and one 230. Where a call is optional, about 145 ms go to the rules that tell a call from a mention of its mark. Those are unchanged.
 
+vLLM turns a chat's `reasoning_effort` into the template's `enable_thinking`, so the outline has that switch too, and such a chat waits for its outline. A template that drops a message only under one effort's name would still pass.
+
 A model that reasons, in a release with no `--reasoning-parser`, still has its whole prompt rendered once more, since a word in any message may switch the reasoning off.
 
 ## llama.cpp

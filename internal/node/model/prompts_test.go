@@ -149,3 +149,26 @@ func TestTheMockOfVLLMShowsToolsAndParts(t *testing.T) {
 		}
 	})
 }
+
+func TestAMessageThatIsLeftOutOnlyUnderAnEffortOfReasoningIsCaught(t *testing.T) {
+	simulate(t, func(t *testing.T, s *standIn) {
+		s.server.isVLLM = true
+		for effort, thinks := range map[chat.Name]bool{"none": false, "high": true} {
+			s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
+				shown := eachOnce
+				if strings.Contains(body, fmt.Sprintf(`"enable_thinking":%t`, thinks)) {
+					shown = allButSystem
+				}
+				servesPrompts(w, r.URL.Path, body, repeating(shown))
+			}
+			prompts, err := newRenderer(t.Context(), &s.server)
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := &chat.Request{Messages: chatOfWords("sS uQ"), ReasoningEffort: effort}
+			if o, err := (&template{prompts: prompts}).outlineOf(t.Context(), r, r.Messages); err != nil || !o.muted[0] || r.ChatTemplateKwargs != nil {
+				t.Errorf("with the effort %s: %+v, %v", effort, o, err)
+			}
+		}
+	})
+}
