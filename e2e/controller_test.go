@@ -46,9 +46,11 @@ func TestOnePlatformCannotSpeakForTheFleet(t *testing.T) {
 		others = append(others, p.Name)
 	}
 	resume := f.freeze(others...)
-	leader := f.status().Leader
-	f.kill(leader)
-	f.restart(leader)
+	// Every replica keeps heartbeats, so all must forget them.
+	for _, replica := range f.processes(mtls.Log) {
+		f.kill(replica.Name)
+		f.restart(replica.Name)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	rogue := api.NewPlatformClient(cfg.Mirror.Logs, must(mtls.Load(cfg.TLS)))
@@ -57,8 +59,7 @@ func TestOnePlatformCannotSpeakForTheFleet(t *testing.T) {
 
 	op := must(api.OpenOperator(f.dir))
 	defer op.Close()
-	// The new leader may know the other seats' true places, from before their platforms were frozen.
-	places := slices.DeleteFunc(must(op.Directory(t.Context())), func(p api.Place) bool { return p.Addr != wrong })
+	places := must(op.Directory(t.Context()))
 	if len(places) != len(own) || slices.ContainsFunc(places, func(p api.Place) bool { return !slices.Contains(own, fmt.Sprint(p.Seat)) }) {
 		t.Errorf("the platform of seats %v made this directory: %v", own, places)
 	}
