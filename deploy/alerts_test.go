@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -19,6 +20,27 @@ func TestAlertsFireWhenTheyShould(t *testing.T) {
 	}
 	if out, err := exec.CommandContext(t.Context(), "promtool", append([]string{"test", "rules"}, cases...)...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+func TestEveryAlertLinksToACommand(t *testing.T) {
+	rules, err := os.ReadFile("alerts.yml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	runbook, err := os.ReadFile("../docs/operations/runbook.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, rule := range strings.Split(string(rules), "- alert: ")[1:] {
+		name, _, _ := strings.Cut(rule, "\n")
+		anchor := strings.ToLower(name)
+		if !strings.Contains(rule, `docs/operations/runbook.md#`+anchor+`"`) {
+			t.Errorf("%s has no runbook_url", name)
+		}
+		if !regexp.MustCompile("(?m)^\\| `" + name + "` \\| <a id=\"" + anchor + "\"></a>[^|]+\\| `(blindlot|curl|journalctl|openssl) ").Match(runbook) {
+			t.Errorf("the runbook has no row for %s with an anchor and a command", name)
+		}
 	}
 }
 

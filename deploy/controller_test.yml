@@ -43,7 +43,7 @@ tests:
       - {eval_time: 60m, alertname: FleetUnderRoster}
       - eval_time: 70m
         alertname: FleetUnderRoster
-        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: "Under 80% of the roster has been live for an hour. After 160 minutes, busy phones refuse new chats."}}]
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {runbook_url: "docs/operations/runbook.md#fleetunderroster", summary: "Under 80% of the roster has been live for an hour. After 160 minutes, busy phones refuse new chats."}}]
       - {eval_time: 85m, alertname: FleetUnderRoster}
   - name: FleetUnheard ignores a moment, outlasts a change of leader, and ends
     interval: 15s
@@ -54,7 +54,7 @@ tests:
       - {eval_time: 2m, alertname: FleetUnheard}
       - eval_time: 9m
         alertname: FleetUnheard
-        exp_alerts: &unheard [{exp_labels: {severity: page}, exp_annotations: {summary: "The fleet cannot be heard: most seats are down, or cut off from the controller or from gateways."}}]
+        exp_alerts: &unheard [{exp_labels: {severity: page}, exp_annotations: {runbook_url: "docs/operations/runbook.md#fleetunheard", summary: "The fleet cannot be heard: most seats are down, or cut off from the controller or from gateways."}}]
       - {eval_time: 10m, alertname: FleetUnheard, exp_alerts: *unheard}
       - {eval_time: 16m, alertname: FleetUnheard}
   - name: NoController
@@ -64,7 +64,7 @@ tests:
     alert_rule_test:
       - eval_time: 55m
         alertname: NoController
-        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: "No log replica leads, so no seat is judged and no order is taken."}}]
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {runbook_url: "docs/operations/runbook.md#nocontroller", summary: "No log replica leads, so no seat is judged and no order is taken."}}]
   - name: LogReplicaBehind
     interval: 1m
     input_series:
@@ -72,7 +72,7 @@ tests:
     alert_rule_test:
       - eval_time: 55m
         alertname: LogReplicaBehind
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "A log replica has applied nothing for a minute."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#logreplicabehind", summary: "A log replica has applied nothing for a minute."}}]
   - name: LogLeaderUnsteady
     interval: 1m
     input_series:
@@ -80,7 +80,7 @@ tests:
     alert_rule_test:
       - eval_time: 55m
         alertname: LogLeaderUnsteady
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "The log has changed its leader over five times in half an hour."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#logleaderunsteady", summary: "The log has changed its leader over five times in half an hour."}}]
   - name: ArchiveBehind
     interval: 1m
     input_series:
@@ -89,7 +89,7 @@ tests:
     alert_rule_test:
       - eval_time: 55m
         alertname: ArchiveBehind
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "No archive is up to date, so the log could not be restored."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#archivebehind", summary: "No archive is up to date, so the log could not be restored."}}]
   - name: GatewaysNotReporting
     interval: 1m
     input_series:
@@ -98,7 +98,7 @@ tests:
     alert_rule_test:
       - eval_time: 55m
         alertname: GatewaysNotReporting
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "No gateway tells the controller which seats it reaches."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#gatewaysnotreporting", summary: "No gateway tells the controller which seats it reaches."}}]
   - name: PlatformsSilent
     interval: 1m
     input_series:
@@ -106,7 +106,7 @@ tests:
     alert_rule_test:
       - eval_time: 55m
         alertname: PlatformsSilent
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Some seats serve, but their platforms take no orders."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#platformssilent", summary: "Some seats serve, but their platforms take no orders."}}]
   - name: SeatsSick
     interval: 1m
     input_series:
@@ -115,7 +115,7 @@ tests:
     alert_rule_test:
       - eval_time: 55m
         alertname: SeatsSick
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Over 2% of the seats are out for faults of their own."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#seatssick", summary: "Over 2% of the seats are out for faults of their own."}}]
   - name: SeatsSlow
     interval: 1m
     input_series:
@@ -124,7 +124,7 @@ tests:
       - {eval_time: 20m, alertname: SeatsSlow}
       - eval_time: 55m
         alertname: SeatsSlow
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Some seats are much slower than their peers."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#seatsslow", summary: "Some seats are much slower than their peers."}}]
   - name: FleetTooFull
     interval: 1m
     input_series:
@@ -132,7 +132,7 @@ tests:
     alert_rule_test:
       - eval_time: 55m
         alertname: FleetTooFull
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Slots are so full that questions queue and rollouts crawl."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#fleettoofull", summary: "Slots are so full that questions queue and rollouts crawl."}}]
   - name: RolloutStalled
     interval: 1m
     input_series:
@@ -142,7 +142,7 @@ tests:
       - {eval_time: 35m, alertname: RolloutStalled}
       - eval_time: 40m
         alertname: RolloutStalled
-        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "A rollout has moved no seat for half an hour."}}]
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {runbook_url: "docs/operations/runbook.md#rolloutstalled", summary: "A rollout has moved no seat for half an hour."}}]
   - name: A small pool in trouble alerts by its name, beside a large one that is well
     interval: 1m
     input_series:
@@ -162,11 +162,11 @@ tests:
     alert_rule_test:
       - eval_time: 5m
         alertname: PoolNearFloor
-        exp_alerts: [{exp_labels: {severity: page, pool: vision}, exp_annotations: {summary: "Pool vision is at or near its floor, or most of its seats cannot be heard."}}]
+        exp_alerts: [{exp_labels: {severity: page, pool: vision}, exp_annotations: {runbook_url: "docs/operations/runbook.md#poolnearfloor", summary: "Pool vision is at or near its floor, or most of its seats cannot be heard."}}]
       - eval_time: 20m
         alertname: PoolTooFull
-        exp_alerts: [{exp_labels: {severity: ticket, pool: vision}, exp_annotations: {summary: "The slots of pool vision are so full that its questions queue and its rollouts crawl."}}]
+        exp_alerts: [{exp_labels: {severity: ticket, pool: vision}, exp_annotations: {runbook_url: "docs/operations/runbook.md#pooltoofull", summary: "The slots of pool vision are so full that its questions queue and its rollouts crawl."}}]
       - {eval_time: 55m, alertname: PoolUnderRoster}
       - eval_time: 70m
         alertname: PoolUnderRoster
-        exp_alerts: [{exp_labels: {severity: page, pool: vision}, exp_annotations: {summary: "Under 80% of pool vision has been live for an hour. After 160 minutes, busy phones refuse its new chats."}}]
+        exp_alerts: [{exp_labels: {severity: page, pool: vision}, exp_annotations: {runbook_url: "docs/operations/runbook.md#poolunderroster", summary: "Under 80% of pool vision has been live for an hour. After 160 minutes, busy phones refuse its new chats."}}]

@@ -24,6 +24,7 @@ func TestGuide(t *testing.T) {
 	}
 	s := newSite(t)
 	s.launch()
+	s.eventually(s.allShowAsReady)
 
 	s.whileAsking("renew certificates", func() { s.renew(func() {}) })
 	s.whileAsking("upgrade", func() {
@@ -53,6 +54,16 @@ func TestGuide(t *testing.T) {
 		s.servers.Kill(m.Name)
 	}
 	s.awaitLive(8)
+}
+
+// allShowAsReady fails unless the operator's folder, which has none of the relays' secrets, shows every relay, gateway and issuer as ready.
+func (s *site) allShowAsReady() error {
+	out := s.blindlot("status", "--dir", s.path("operator"), "--json")
+	want := len(s.topology.With(mtls.Relay)) + len(s.topology.With(mtls.Gateway)) + len(s.topology.With(mtls.Issuer))
+	if text := string(out); strings.Count(text, `"state":"ready"`) != want || !strings.Contains(text, `"problems":[]`) {
+		return fmt.Errorf("status says %s", out)
+	}
+	return nil
 }
 
 // launch provisions a new fleet, starts it and publishes its first release.

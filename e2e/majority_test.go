@@ -22,8 +22,8 @@ func TestAFleetWhosePlatformsAllDieSaysSoAndComesBack(t *testing.T) {
 		}
 		return f.relaysHave(s.LogSize)
 	})
-	if out := succeed(t, "status", "--dir", f.dir); !strings.Contains(out, "CANNOT BE HEARD") || strings.Contains(out, "serving") {
-		t.Errorf("status:\n%s", out)
+	if r := run("status", "--dir", f.dir); r.code != 1 || !strings.Contains(r.stdout, "CANNOT BE HEARD") || strings.Contains(r.stdout, "serving") {
+		t.Errorf("status: %+v", r)
 	}
 	if metrics := must(f.admin(f.status().Leader, "/metrics")); !strings.Contains(string(metrics), "blindlot_controller_fleet_unheard 1") {
 		t.Error("the metric does not say so")

@@ -19,7 +19,7 @@ func (f *fleet) wantUnstoppable(want ...string) {
 			}
 		}
 		ok(f.t, json.Unmarshal([]byte(succeed(f.t, "status", "--dir", f.dir, "--json")), &status))
-		text := succeed(f.t, "status", "--dir", f.dir)
+		text := run("status", "--dir", f.dir).stdout // which exits 1 while no shard has a quorum
 		var got []string
 		for _, replica := range status.Ledger {
 			if replica.CanStop == nil {

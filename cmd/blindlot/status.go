@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -25,7 +26,7 @@ import (
 )
 
 func init() {
-	registerOperator("status", "[--json]", "", "Show the fleet, releases, log, witnesses and ledger", statusCommand)
+	registerOperator("status", "[--json]", "", "Show every role, and exit 1 if questions cannot be answered", statusCommand)
 }
 
 // A clusterStatus is what each part says of itself.
@@ -35,7 +36,13 @@ type clusterStatus struct {
 	Log       []serverStatus[log.Status] `json:"log"`
 	Witnesses []log.WitnessStatus        `json:"witnesses"`
 	Ledger    []ledgerReplica            `json:"ledger"`
+	Servers   []serverReadiness          `json:"servers"` // relays, gateways and issuers
+	// Problems say why questions cannot be answered, and Doubts what the command could not find out.
+	Problems []string `json:"problems"`
+	Doubts   []string `json:"doubts,omitempty"`
 }
+
+var errNoController = errors.New("no controller answered")
 
 type serverStatus[T any] struct {
 	Name   string `json:"name"`
@@ -48,25 +55,24 @@ func statusCommand(fs *flag.FlagSet) operatorFunc {
 	return func(ctx context.Context, op *api.Operator, _ []string) error {
 		s := gatherStatus(ctx, op)
 		if *asJSON {
-			if err := json.NewEncoder(os.Stdout).Encode(s); err != nil {
+			// Autoscalers read this most of all while questions fail, so its exit code says only whether the fleet is in it.
+			if err := json.NewEncoder(os.Stdout).Encode(s); err != nil || s.Fleet != nil {
 				return err
 			}
-		} else {
-			table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-			printFleet(table, s.Fleet)
-			if s.Approval != nil {
-				printApproval(table, s.Approval)
-				fmt.Fprintln(table)
-			}
-			printServers(table, s)
-			if err := table.Flush(); err != nil {
-				return err
-			}
+			return errNoController
 		}
-		if s.Fleet == nil {
-			return errors.New("no controller answered")
+		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+		printFleet(table, s.Fleet)
+		if s.Approval != nil {
+			printApproval(table, s.Approval)
+			fmt.Fprintln(table)
 		}
-		return nil
+		printServers(table, s)
+		printRoles(table, s)
+		if err := table.Flush(); err != nil || len(s.Problems) == 0 {
+			return err
+		}
+		return errors.New(strings.Join(s.Problems, "; "))
 	}
 }
 
@@ -76,6 +82,10 @@ func gatherStatus(ctx context.Context, op *api.Operator) (s clusterStatus) {
 	var asking sync.WaitGroup
 	s.Log = askAll[log.Status](ctx, &asking, op, mtls.Log, op.Config.Logs)
 	replicas := askAll[ledger.Status](ctx, &asking, op, mtls.Ledger, op.Config.Ledgers)
+	var err error
+	if s.Servers, err = askServers(ctx, &asking, op); err != nil {
+		s.Doubts = append(s.Doubts, fmt.Sprintf("cannot tell whether relays, gateways and issuers are ready: %v", err))
+	}
 	if fleet, err := op.Status(ctx); err == nil {
 		s.Fleet = &fleet
 	}
@@ -89,6 +99,7 @@ func gatherStatus(ctx context.Context, op *api.Operator) (s clusterStatus) {
 			s.Witnesses, replica.Status.Witnesses = replica.Status.Witnesses, nil
 		}
 	}
+	s.judge(time.Now())
 	return s
 }
 

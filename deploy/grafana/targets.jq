@@ -9,6 +9,6 @@ def admin_host:
 [
   .machines[]
   | select(party == $party)
-  | {targets: ["\(admin_host | if contains(":") then "[\(.)]" else . end):\(.port + 1)"], labels: {instance: .name, role}}
+  | {targets: ["\(admin_host | if contains(":") then "[\(.)]" else . end):\(.port + 1)"], labels: ({instance: .name, role} + if .region then {region} else {} end)}
 ]
 | if length == 0 then error("the party \($party) has no machine") else . end

@@ -18,7 +18,7 @@ import (
 //	machines/NAME/    copied to that machine: its config and its keys
 //	data/NAME/        what that machine's server writes
 //	device.json       the app team's: the trust root
-//	operator.json     the operator's: for status and release commands
+//	operator.json     the operator's: for status and release commands, with operator-servers.json
 type Folder string
 
 // NewFolder makes dir absolute.

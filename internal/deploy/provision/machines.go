@@ -303,4 +303,15 @@ func (c *certifier) operator() {
 		cfg.FirstTerms = new(simvendor.Public().Terms(simvendor.MachineOf(kind, 0)))
 	}
 	c.writeJSON(api.OperatorFile, cfg)
+	servers := api.Servers{RelayRoots: config.Path(publicFile(Relays, caFile))}
+	for _, m := range c.topology.Machines {
+		server := api.Server{Name: m.Name, Role: m.Role, Region: m.Region, URL: m.Endpoint().URL("")}
+		if m.Role == mtls.Relay {
+			server.URL = m.URL()
+		}
+		if m.Role == mtls.Relay || m.Role == mtls.Gateway || m.Role == mtls.Issuer {
+			servers.List = append(servers.List, server)
+		}
+	}
+	c.writeJSON(api.ServersFile, servers)
 }

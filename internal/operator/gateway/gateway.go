@@ -101,12 +101,14 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	}
 	env.Needs("nodes", g.seats.inReach)
 	env.Ready("gateway", g.health)
+	env.Gauge("blindlot_gateway_relay_links", "Links that relays hold to this gateway.", func() float64 { return float64(g.relays.Len()) })
 
 	mux := http.NewServeMux()
 	mux.Handle("POST "+exchange.OHTTPPath, mtls.Allow(hop.Acceptor(g.acceptHTTP), mtls.Relay))
 	mux.Handle(keyring.Prefix, held.ring.Handler())
 	mux.Handle("GET "+placesPath, mtls.Allow(http.HandlerFunc(g.seats.servePlaces), mtls.Gateway))
 	b.Ledger.ServeShards(mux)
+	env.ServeReadiness(mux)
 	mux.Handle("GET /v1/view", log.Handler())
 	mux.Handle("GET /log/", log.Handler())
 

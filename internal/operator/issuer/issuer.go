@@ -125,6 +125,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	private.Handle("/log/", deputy.Handler())
 	private.Handle(keys.Prefix, ring.Handler())
 	spends.ServeShards(private)
+	env.ServeReadiness(private)
 	private.Handle("POST "+tallyPath, mtls.Allow(http.HandlerFunc(s.serveTally), mtls.Issuer))
 	private.Handle("GET "+account.SetPath, mtls.Allow(http.HandlerFunc(accounts.ServeSet), mtls.Issuer))
 	env.Needs("account keys", accounts.Ready)

@@ -43,6 +43,13 @@ func (g *Group) Run(l *Link) {
 	delete(g.links, l)
 }
 
+// Len returns the number of links.
+func (g *Group) Len() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.links)
+}
+
 // Announce sends every peer the state, if it has changed.
 func (g *Group) Announce() {
 	g.mu.Lock()

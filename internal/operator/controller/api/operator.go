@@ -47,11 +47,13 @@ type Operator struct {
 	*Client
 	Config   OperatorConfig
 	Identity *mtls.Identity
+
+	dir string
 }
 
 // OpenOperator reads dir's OperatorFile.
 func OpenOperator(dir string) (*Operator, error) {
-	o := &Operator{}
+	o := &Operator{dir: dir}
 	err := config.Load(filepath.Join(dir, OperatorFile), &o.Config)
 	if err != nil {
 		return nil, err
