@@ -36,6 +36,7 @@ const (
 	SameWords         = call.SameWords         // never returned; it stays so that programs which name it still compile
 	Interrupted       = call.Interrupted       // the answer broke off, and what came is not the whole of it
 	Unauthorized      = call.Unauthorized      // the issuer refused the account token
+	Barred            = call.Barred            // the operator has barred the account
 	QuotaExceeded     = call.QuotaExceeded     // the account has used today's questions
 	TooLarge          = call.TooLarge          // the question or its answer is over the limit
 	Rejected          = call.Rejected          // the node could not use the question

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	baseconfig "larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/issuer/account"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/phototest"
 )
@@ -50,6 +52,7 @@ type clientCase struct {
 	name    string
 	builtin bool                             // on four nodes with no model, and not on one that echoes
 	config  func(*testing.T, map[string]any) // changes device.json
+	barred  bool                             // the device's account is one that the operator has barred
 	// The call must fail with the code, or if there is none give the whole text.
 	call call
 	code blindlot.Code
@@ -68,6 +71,7 @@ var clientCases = []clientCase{
 	{name: "a bad device.json", config: set("relays", 7), code: blindlot.InvalidConfig},
 	{name: "a state that is no folder", call: call{State: os.DevNull}, code: blindlot.StorageFailed},
 	{name: "a refused account", config: set("account_token", "eyJh.eyJi.c"), call: call{Text: "q"}, code: blindlot.Unauthorized},
+	{name: "a barred account", barred: true, call: call{Text: "q"}, code: blindlot.Barred},
 	{name: "a refusal", config: set("min_live_seats", 1000), call: call{Text: "q"}, code: blindlot.FleetTooSmall},
 	{name: "no relay", call: call{Text: "q"}, code: blindlot.Offline, config: func(t *testing.T, config map[string]any) {
 		config["relays"] = []string{"https://" + mtlstest.FreeAddr(t)}
@@ -233,6 +237,11 @@ func (c clientCase) play(t *testing.T, driver device, fleet *cluster, state stri
 	check(t, json.Unmarshal(must(os.ReadFile(fleet.Device)), &config))
 	if c.config != nil {
 		c.config(t, config)
+	}
+	if c.barred {
+		check(t, run(fleet.Dir, binary(t), "account", "bar", "--dir", fleet.Dir, "mallory"))
+		seed := must(baseconfig.Secret(baseconfig.Path(filepath.Join(fleet.Dir, "secrets", "app", "accounts.seed"))))
+		config["account_token"] = must(account.NewMinter(seed).Mint("mallory", time.Now().Add(time.Hour)))
 	}
 	writeJSON(t, state+".json", config)
 	ask := func(one call) outcome {

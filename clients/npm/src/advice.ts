@@ -16,6 +16,7 @@ const words: Record<Code, string> = {
   "same-words": "An earlier question in these words was stopped or did not finish. To keep it private, the app must wait before it asks it again.",
   "interrupted": "The answer broke off, so do not rely on it. Ask again, in the same words.",
   "unauthorized": "Sign in again.",
+  "barred": "This account is not allowed to ask questions. Contact support if you think that is a mistake.",
   "quota-exceeded": "You have used today's questions. Try again tomorrow.",
   "too-large": "That is too much to send at once. A question and its photos may hold 32 MB.",
   "rejected": "The service could not read that question. Try other words, or another photo.",

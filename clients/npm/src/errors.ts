@@ -5,8 +5,8 @@ const refusals = [
 
 const codes = [
   ...refusals,
-  "offline", "unavailable", "busy", "steering-suspected", "same-words", "interrupted", "unauthorized", "quota-exceeded", "too-large", "rejected",
-  "unknown-model", "truncated", "empty-answer", "model-failed", "storage-failed", "invalid-config", "canceled",
+  "offline", "unavailable", "busy", "steering-suspected", "same-words", "interrupted", "unauthorized", "barred", "quota-exceeded", "too-large",
+  "rejected", "unknown-model", "truncated", "empty-answer", "model-failed", "storage-failed", "invalid-config", "canceled",
 ] as const;
 
 /** Why a call failed. Every client has the same codes, and none changes its meaning. */

@@ -5,7 +5,7 @@
 // cannot recognise a token that is spent. It signs only for a valid JWT and under a
 // logged key, and all issuers together sign no token that the ledger has not charged to
 // a day of the account's quota, and only a few under each coming key.
-// It stores its keys, the identity provider's, and what accounts have paid for and not had: whole slots
+// It stores its keys, the identity provider's, the barred accounts, and what accounts have paid for and not had: whole slots
 // as it runs, and the rest at a planned stop. The quota lives in the ledger.
 package issuer
 
@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/backend"
 	"larchmere.example/blindlot/internal/operator/issuer/account"
+	"larchmere.example/blindlot/internal/operator/issuer/bars"
 	"larchmere.example/blindlot/internal/operator/keys"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	fleetlog "larchmere.example/blindlot/internal/operator/log"
@@ -121,7 +122,12 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	others := peers{client, func() []serve.Endpoint { return inZones(ring.Peers(), *zones.Load()) }}
 	accounts.AskPeers(others.client, others.list)
 	s := newServer(env, logged{log, ring, spends}, accounts, quota, others)
+	bulk := id.HTTPClient(mtls.Issuer) // so that a list of megabytes holds up no query for credit
+	defer bulk.CloseIdleConnections()
+	barred := bars.Open(string(c.DataDir), bulk, ring.Peers, env.Log)
+	s.admit = barred.Check
 	private := http.NewServeMux()
+	barred.Serve(private)
 	private.Handle("/log/", deputy.Handler())
 	private.Handle(keys.Prefix, ring.Handler())
 	spends.ServeShards(private)
@@ -129,6 +135,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	private.Handle("POST "+tallyPath, mtls.Allow(http.HandlerFunc(s.serveTally), mtls.Issuer))
 	private.Handle("GET "+account.SetPath, mtls.Allow(http.HandlerFunc(accounts.ServeSet), mtls.Issuer))
 	env.Needs("account keys", accounts.Ready)
+	env.Needs("barred accounts", barred.Ready)
 	env.Needs("token key", func() error {
 		if !ring.Ready() {
 			return errors.New("no other issuer has given this one the key in use")
@@ -157,6 +164,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { deputy.Run(ctx); return nil })
 	g.Go(func() error { accounts.Run(ctx); return nil })
+	g.Go(func() error { barred.Run(ctx); return nil })
 	g.Go(func() error { quota.keepSpares(ctx, spareFiles, env.Log); return nil })
 	g.Go(func() error { s.repeatQueries(ctx); return nil })
 	g.Go(func() error { ring.Run(ctx); return nil })

@@ -50,8 +50,10 @@ type keySource interface {
 }
 
 type server struct {
-	env        serve.Env
-	accounts   *account.Verifier
+	env      serve.Env
+	accounts *account.Verifier
+	// admit refuses a barred account.
+	admit      func(context.Context, account.ID) error
 	keys       keySource
 	quota      *quota
 	peers      peers
@@ -68,6 +70,7 @@ type server struct {
 func newServer(env serve.Env, source keySource, accounts *account.Verifier, q *quota, p peers) *server {
 	s := &server{
 		env: env, keys: source, accounts: accounts, quota: q, peers: p,
+		admit:   func(context.Context, account.ID) error { return nil },
 		workers: newWorkers(runtime.GOMAXPROCS(0)),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "blindlot_issuer_requests_total", Help: "Token requests, by outcome: ok or a problem code.",
@@ -154,6 +157,9 @@ func (s *server) issue(w http.ResponseWriter, r *http.Request) error {
 	}
 	who, err := s.verify(r.Context(), strings.TrimSpace(credential))
 	if err != nil {
+		return err
+	}
+	if err := s.admit(r.Context(), who.ID); err != nil {
 		return err
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, token.MaxBatchSize))

@@ -39,7 +39,7 @@ func (c *Call) GotToken(t device.Token) {
 
 // NoToken reports that there is none.
 func (c *Call) NoToken(now Time, fault question.Fault) {
-	if code := CodeOf(fault.Err); c.machine.Attempts() > 0 && (code == Unauthorized || code == QuotaExceeded) {
+	if code := CodeOf(fault.Err); c.machine.Attempts() > 0 && (code == Unauthorized || code == Barred || code == QuotaExceeded) {
 		// The operator has seen the seat and refused a token, and must not now choose what the user is told.
 		fault.Err = Errorf(Unavailable, "a token was refused, and no issuer gave another")
 	}

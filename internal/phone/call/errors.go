@@ -30,6 +30,7 @@ const (
 	SameWords         Code = "same-words"
 	Interrupted       Code = "interrupted"
 	Unauthorized      Code = "unauthorized"
+	Barred            Code = "barred"
 	QuotaExceeded     Code = "quota-exceeded"
 	TooLarge          Code = "too-large"
 	Rejected          Code = "rejected"
@@ -70,6 +71,7 @@ var advice = map[Code]string{
 	SameWords:         "An earlier question in these words was stopped or did not finish. To keep it private, the app must wait before it asks it again.",
 	Interrupted:       "The answer broke off, so do not rely on it. Ask again, in the same words.",
 	Unauthorized:      "Sign in again.",
+	Barred:            "This account is not allowed to ask questions. Contact support if you think that is a mistake.",
 	QuotaExceeded:     "You have used today's questions. Try again tomorrow.",
 	TooLarge:          "That is too much to send at once. A question and its photos may hold 32 MB.",
 	Rejected:          "The service could not read that question. Try other words, or another photo.",

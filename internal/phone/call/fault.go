@@ -123,7 +123,9 @@ func issuerFault(resp *http.Response) question.Fault {
 		return relayFault(resp)
 	}
 	switch p := problem.Read(resp).Bare(); p.Code {
-	case problem.Unauthorized, problem.Forbidden:
+	case problem.Forbidden:
+		return fault(question.Final, Barred, veiled{"the issuer gives this account no tokens", p})
+	case problem.Unauthorized:
 		return fault(question.Final, Unauthorized, veiled{"the issuer refused the account token", p})
 	case problem.QuotaExceeded:
 		return fault(question.Final, QuotaExceeded, veiled{"the account has used today's tokens", wallet.QuotaError{Err: p, RetryAfter: resp.Header.Get("Retry-After")}})
@@ -161,7 +163,7 @@ func TokenFault(err error) question.Fault {
 		return Final(StorageError(err))
 	case overloaded:
 		return question.Fault{Cause: question.Overloaded, Err: public, RetryAfter: overload.RetryAfter}
-	case isPublic && (public.Code == Unauthorized || public.Code == QuotaExceeded):
+	case isPublic && (public.Code == Unauthorized || public.Code == Barred || public.Code == QuotaExceeded):
 		return Final(public)
 	case isPublic && public.Code != Offline:
 		return question.Fault{Cause: question.Path, Err: public, Lasting: public.Code.Refusal(), Expired: errors.Is(err, problem.StaleKey)}

@@ -88,7 +88,7 @@ func ErrorBody(code, message string) []byte {
 		kind = "invalid_request_error"
 	case "unknown-model":
 		kind, code = "invalid_request_error", "model_not_found" // as OpenAI's are
-	case problem.Unauthorized:
+	case problem.Unauthorized, "barred":
 		kind = "authentication_error"
 	case problem.QuotaExceeded:
 		kind = "insufficient_quota"

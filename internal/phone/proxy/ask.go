@@ -111,6 +111,8 @@ func fail(out *events, err error) {
 		status = http.StatusUnprocessableEntity
 	case blindlot.Unauthorized:
 		status = http.StatusUnauthorized
+	case blindlot.Barred:
+		status = http.StatusForbidden
 	case blindlot.QuotaExceeded:
 		status = http.StatusTooManyRequests
 	case blindlot.StorageFailed, blindlot.InvalidConfig:

@@ -87,7 +87,7 @@ func TestCheckAddress(t *testing.T) {
 
 func TestErrorsKeepTheirCodes(t *testing.T) {
 	for code, want := range map[blindlot.Code]int{
-		blindlot.Rejected: 400, blindlot.Unauthorized: 401, blindlot.TooLarge: 413, blindlot.QuotaExceeded: 429,
+		blindlot.Rejected: 400, blindlot.Unauthorized: 401, blindlot.Barred: 403, blindlot.TooLarge: 413, blindlot.QuotaExceeded: 429,
 		blindlot.SplitView: 502, blindlot.Offline: 503,
 	} {
 		status, body, _ := post(t, &canned{err: &blindlot.Error{Code: code, Err: io.EOF}}, nil)

@@ -321,6 +321,9 @@ func TestTokens(t *testing.T) {
 		"quota is used up": {func(*http.Request, bool) (*http.Response, error) {
 			return fabrictest.Problem(problem.QuotaExceeded), nil
 		}, blindlot.QuotaExceeded},
+		"account is barred": {func(*http.Request, bool) (*http.Response, error) {
+			return fabrictest.Problem(problem.Forbidden), nil
+		}, blindlot.Barred},
 		"account is refused": {func(req *http.Request, _ bool) (*http.Response, error) {
 			req.Header.Del("Authorization")
 			return nil, nil

@@ -24,6 +24,7 @@ public struct BlindlotError: LocalizedError, Sendable {
     public static let steeringSuspected = Code(rawValue: "steering-suspected")
     public static let interrupted = Code(rawValue: "interrupted")
     public static let unauthorized = Code(rawValue: "unauthorized")
+    public static let barred = Code(rawValue: "barred")
     public static let quotaExceeded = Code(rawValue: "quota-exceeded")
     public static let tooLarge = Code(rawValue: "too-large")
     public static let rejected = Code(rawValue: "rejected")

@@ -18,6 +18,7 @@ public enum class ErrorCode(public val id: String) {
     SAME_WORDS("same-words"),
     INTERRUPTED("interrupted"),
     UNAUTHORIZED("unauthorized"),
+    BARRED("barred"),
     QUOTA_EXCEEDED("quota-exceeded"),
     TOO_LARGE("too-large"),
     REJECTED("rejected"),

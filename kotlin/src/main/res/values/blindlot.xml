@@ -16,6 +16,7 @@
     <string name="blindlot_same_words">An earlier question in these words was stopped or did not finish. To keep it private, the app must wait before it asks it again.</string>
     <string name="blindlot_interrupted">The answer broke off, so do not rely on it. Ask again, in the same words.</string>
     <string name="blindlot_unauthorized">Sign in again.</string>
+    <string name="blindlot_barred">This account is not allowed to ask questions. Contact support if you think that is a mistake.</string>
     <string name="blindlot_quota_exceeded">You have used today\'s questions. Try again tomorrow.</string>
     <string name="blindlot_too_large">That is too much to send at once. A question and its photos may hold 32 MB.</string>
     <string name="blindlot_rejected">The service could not read that question. Try other words, or another photo.</string>
