@@ -21,6 +21,8 @@ const (
 	timedTokens, timeEvery, timedShare = 32, 10 * time.Second, 8
 	// A timing needs leastGaps between tokens, and is reported for timingLife.
 	leastGaps, timingLife = 6, 90 * time.Second
+	// A batch is reported in steps of batchStep tokens. Noise alone can move it by one.
+	batchStep = 1 << 14
 )
 
 // A stopwatch keeps the last two timings of a server's test questions.
@@ -70,7 +72,6 @@ func (l *lap) end() {
 		return
 	}
 	slices.SortFunc(l.gaps, func(a, b launch.Speed) int { return cmp.Compare(a.Token, b.Token) })
-	const batchStep = 1 << 14
 	median := l.gaps[len(l.gaps)/2]
 	if median.Batch > 0 {
 		median.Batch += rand.N(batchStep)
@@ -90,7 +91,7 @@ func (w *stopwatch) speed() launch.Speed {
 	switch was := w.reported; {
 	case time.Since(w.timings[0].at) > timingLife:
 		w.reported = launch.Speed{}
-	case !isClose(quicker.Token, was.Token) || !isClose(quicker.Batch, was.Batch):
+	case !isClose(quicker.Token, was.Token) || !isClose(quicker.Batch, was.Batch) && max(quicker.Batch-was.Batch, was.Batch-quicker.Batch) > batchStep:
 		w.reported = quicker.Speed
 	}
 	return w.reported
