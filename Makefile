@@ -13,7 +13,7 @@ STAMP = -ldflags='-buildid= -X main.version=$(VERSION) -X main.commit=$(COMMIT)'
 LINTER_VERSION = v2.15.0
 LINTER = $(CURDIR)/.tools/golangci-lint-$(LINTER_VERSION)/golangci-lint
 PYTHON_TOOLS = .tools/python
-PYTHON_SCRIPTS = scripts/vllm scripts/whisper scripts/gpu $(addprefix experiments/,admission storm tail model/bench.py model/cut.py)
+PYTHON_SCRIPTS = scripts/vllm scripts/whisper scripts/gpu scripts/sitting $(addprefix experiments/,admission cpu/stacks.py storm tail model/bench.py model/cut.py model/sizes.py)
 PYTHON_SOURCES = clients/python interop/python experiments/clibrary experiments/model/phones interop/testdata $(PYTHON_SCRIPTS)
 VLLM ?= $(CURDIR)/.tools/vllm
 NPM_TOOLS = clients/npm/node_modules
@@ -95,7 +95,7 @@ lint-python: $(PYTHON_TOOLS)/installed
 	$(PYTHON_TOOLS)/bin/ruff check --no-cache --config clients/python/ruff.toml $(PYTHON_SOURCES)
 	$(PYTHON_TOOLS)/bin/ruff format --no-cache --config clients/python/ruff.toml --diff $(PYTHON_SOURCES)
 	$(PYTHON_TOOLS)/bin/mypy --strict --cache-dir $(PYTHON_TOOLS)/cache clients/python/blindlot clients/python/build_backend.py
-	$(PYTHON_TOOLS)/bin/mypy --strict --ignore-missing-imports --cache-dir $(PYTHON_TOOLS)/cache $(PYTHON_SCRIPTS)
+	$(PYTHON_TOOLS)/bin/mypy --strict --ignore-missing-imports --follow-imports=silent --cache-dir $(PYTHON_TOOLS)/cache $(PYTHON_SCRIPTS)
 
 $(NPM_TOOLS)/installed: clients/npm/package-lock.json
 	cd clients/npm && npm ci --include=dev --no-audit --no-fund --ignore-scripts --loglevel=error

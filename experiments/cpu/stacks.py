@@ -8,6 +8,7 @@ Run it as root, with Debian's linux-perf. The figure after each stack is in µs 
 
 import bisect
 import collections
+import itertools
 import json
 import os
 import pathlib
@@ -41,7 +42,11 @@ def roles(session: int) -> dict[int, str]:
 
 def fold(programs: str, data: pathlib.Path, pids: dict[int, str], rate: int) -> None:
     # A node runs a copy of the drill's program in memory, in which perf finds no symbols and gives offsets.
-    table = [row.split(None, 2) for row in output("go", "tool", "nm", "-n", f"{programs}/blindlot-drill").split("\n") if " T " in row or " t " in row]
+    table = [
+        row.split(None, 2)
+        for row in output("go", "tool", "nm", "-n", f"{programs}/blindlot-drill").split("\n")
+        if " T " in row or " t " in row
+    ]
     starts = [int(row[0], 16) - 0x400000 for row in table]
 
     def name(line: str) -> str:
@@ -50,7 +55,7 @@ def fold(programs: str, data: pathlib.Path, pids: dict[int, str], rate: int) -> 
             symbol = table[bisect.bisect(starts, int(address, 16)) - 1][2]
         return "k:" * (len(address) == 16) + re.sub(r"^.*/|[(*)]|\.abi0", "", re.sub(r"\[.*\]", "", symbol))
 
-    stacks = collections.defaultdict(collections.Counter)
+    stacks: dict[str, dict[str, float]] = collections.defaultdict(lambda: collections.defaultdict(float))
     for sample in output("perf", "script", "-i", str(data), "--no-inline", "-F", "pid,ip,sym").split("\n\n"):
         pid, *frames = sample.strip().split("\n")
         if frames and int(pid) in pids:
@@ -64,30 +69,70 @@ def play(programs: str, argument: str, folder: pathlib.Path) -> None:
     folder.mkdir(parents=True)
     workload, report, data = folder / "cut.json", folder / "report.json", folder / "perf.data"
     workload.write_text(json.dumps(cut(name, *map(int, sizes))))
-    command = [f"{programs}/blindlot-drill", "run", workload, "--scale", "one_machine", "--probes", "0.05", "--report", report]
-    pids = {}
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as drill:
+    command = [
+        f"{programs}/blindlot-drill",
+        "run",
+        workload,
+        "--scale",
+        "one_machine",
+        "--probes",
+        "0.05",
+        "--report",
+        report,
+    ]
+    pids: dict[int, str] = {}
+    with subprocess.Popen(
+        [str(word) for word in command], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as drill:
+        assert drill.stdout
         for line in drill.stdout:
             if f" of {sizes[-1]} s" in line and not pids:
                 pids = roles(drill.pid)
                 cores = ",".join(map(str, os.sched_getaffinity(0)))
-                output("perf", "record", "-C", cores, "-g", "-e", "cpu-clock", "-F", str(HERTZ), "-o", str(data), "sleep", str(SECONDS))
+                output(
+                    "perf",
+                    "record",
+                    "-C",
+                    cores,
+                    "-g",
+                    "-e",
+                    "cpu-clock",
+                    "-F",
+                    str(HERTZ),
+                    "-o",
+                    str(data),
+                    "sleep",
+                    str(SECONDS),
+                )
     fold(programs, data, pids, int(sizes[0]))
     data.unlink()
     show(json.loads(report.read_text()))
 
 
 def top(path: pathlib.Path) -> None:
-    """Prints the functions that take the most, with all that they call. A caller that adds little to one callee is left out."""
-    within, calls = collections.Counter(), collections.Counter()
+    """Prints the dearest functions, with all that they call. A caller that adds little to one callee is left out."""
+    within: dict[str, float] = collections.defaultdict(float)
+    calls: dict[tuple[str, str], float] = collections.defaultdict(float)
     for line in path.read_text().splitlines():
         stack, us = line.rsplit(" ", 1)
         frames = stack.split(";")
-        own = [f for f in frames if not PLUMBING.match(f) or re.search(r"mallocgc$|newstack|sysmon|findRunnable|gcBgMarkWorker$|k:.*page_fault", f)]
-        within.update(dict.fromkeys([*own, path.name, *["kernel"] * frames[-1].startswith("k:")], float(us)))
-        calls.update(dict.fromkeys(zip(own, own[1:], strict=False), float(us)))
-    passing = {caller for (caller, callee), us in calls.items() if caller != callee and us > 0.9 * within[caller] and not PLUMBING.match(callee)}
-    print(*(f"{name}={us:.0f}" for name, us in within.most_common(400) if name not in passing))
+        own = [
+            f
+            for f in frames
+            if not PLUMBING.match(f)
+            or re.search(r"mallocgc$|newstack|sysmon|findRunnable|gcBgMarkWorker$|k:.*page_fault", f)
+        ]
+        for name in {*own, path.name, *["kernel"] * frames[-1].startswith("k:")}:
+            within[name] += float(us)
+        for call in set(itertools.pairwise(own)):
+            calls[call] += float(us)
+    passing = {
+        caller
+        for (caller, callee), us in calls.items()
+        if caller != callee and us > 0.9 * within[caller] and not PLUMBING.match(callee)
+    }
+    dearest = sorted(within.items(), key=lambda item: -item[1])[:400]
+    print(*(f"{name}={us:.0f}" for name, us in dearest if name not in passing))
 
 
 if sys.argv[1] == "top":
