@@ -65,12 +65,11 @@ func Watch(ctx context.Context, p Patience) *Watcher {
 	go func() {
 		ticker := periodic.NewTicker(ctx, p.Tick)
 		defer ticker.Stop()
-		for {
+		for ctx.Err() == nil {
 			select {
 			case due := <-ticker.C:
 				w.tick(time.Since(due))
 			case <-ctx.Done():
-				return
 			}
 		}
 	}()
@@ -192,7 +191,7 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 		l.abandon(&r.batch, r.Unanswered > 0 && s.unanswered >= r.Unanswered)
 	}
 	if s.unanswered >= r.Dead {
-		l.sock.Abort()
+		l.sock.Reset()
 	}
 }
 
@@ -266,7 +265,7 @@ func (l *Link) Doubt() {
 // finds its connection dead. A Watcher calls it. It takes up to a second, beside its wait for one of turns, which may be nil.
 func (l *Link) CloseIfOvertaken(ctx context.Context, turns chan struct{}) {
 	if l.sock.Overtaken(ctx, turns) {
-		l.Abort()
+		l.sock.Reset()
 	}
 }
 

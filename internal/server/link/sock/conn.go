@@ -364,6 +364,15 @@ func (c *Conn) Abort() {
 	_ = c.fail(net.ErrClosed) // it may be closed already
 }
 
+// Reset is Abort for a peer that has been given up. The kernel would otherwise send the unacknowledged bytes again for minutes.
+// After a cut, thousands of such sockets would all get through at one instant, and each would draw replies.
+func (c *Conn) Reset() {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // fails only if c is closed
+	}
+	c.Abort()
+}
+
 // A SimulatedConn is a simulated TCP connection. It has no descriptor, so its SyscallConn fails.
 type SimulatedConn interface {
 	net.Conn
