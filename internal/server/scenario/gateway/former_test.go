@@ -134,7 +134,7 @@ func TestAnAnswerIsLostOnlyIfBothOfASeatsNodesSaySo(t *testing.T) {
 		w.stallLink(1900 * time.Millisecond)
 		w.startNext()
 		// The former node's link is silent by now, and the gateway has yet to put a new one in its place.
-		time.Sleep(time.Until(stalled.Add(500 * time.Millisecond)))
+		time.Sleep(time.Until(stalled.Add(725 * time.Millisecond)))
 		kept.refused(kept.ask(), problem.SeatUnavailable)
 		time.Sleep(time.Until(stalled.Add(2 * time.Second)))
 		w.expectResumed(kept, "kept")

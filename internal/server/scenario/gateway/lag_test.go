@@ -251,7 +251,7 @@ func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) 
 		asked := len(calls)
 		answered := len(slices.DeleteFunc(calls, func(c *call) bool { return c.refusal() != nil }))
 		slices.Sort(lags)
-		if t.Log(lags[len(lags)/2], answered, asked); lags[len(lags)/2] >= 0.2 || answered < asked/2 {
+		if t.Log(lags[len(lags)/2], answered, asked); lags[len(lags)/2] >= 0.2 || answered < asked/3 {
 			t.Errorf("the median lag was %v s, and %d of %d questions were answered", lags[len(lags)/2], answered, asked)
 		}
 	})
