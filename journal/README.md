@@ -213,6 +213,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [drill-hosts](drill-hosts.md): One drill on many machines
 - [half-scale](half-scale.md): Half scale, with each role on its own hosts
 - [growth](growth.md): Open streams and uploads
+- [open-answers-window](open-answers-window.md): A window on a gateway's open answers
 - [sittings](sittings.md): A zone cut, and twice the peak: the runs on many hosts
 - [full-scale](full-scale.md): The full scale
 - [separate-machines](separate-machines.md): Runs on separate machines
