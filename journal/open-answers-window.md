@@ -56,3 +56,4 @@ That test first had too few open answers for the window's floor of 64 to let it 
   The 2 s after which a link closes anyway passed 0, 0, 3 and 50 times. Waiting for one more retransmission would cost a firewall's recovery about 0.4 s, so this stays.
 - **A test had gone blind.** `TestAnAnswerIsLostOnlyIfBothOfASeatsNodesSaySo` asked at 0.5 s, before its link was silent. A gateway that skips a silent former node passes up to 0.6 s, and fails from 0.65 to 0.8. It now asks at 0.725.
 - **A watcher that had been stopped could still tick,** which the race detector found in a test that makes its own ticks.
+- **Pauses of 6 s with real processes** of a gateway, a node, a ledger replica and a relay, in turn, at 150 questions a second on 12 nodes: none of 5,762 questions failed, and no promise broke, in one run.
