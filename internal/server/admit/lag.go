@@ -8,8 +8,8 @@ const (
 	fullLag, deepLag = 25 * time.Millisecond, 4 * time.Millisecond
 	// That may cost all but keptShare of the rate.
 	keptShare = 0.7
-	// At most mostExcuse of a lag is put down to the machine, since phones dial TCP after that.
-	mostExcuse = 150 * time.Millisecond
+	// At most mostExcuse of a lag is put down to the machine, since phones dial TCP soon after that.
+	mostExcuse = 100 * time.Millisecond
 	// What the machine explains is averaged over excuseTicks.
 	excuseTicks = 10
 )
@@ -17,6 +17,7 @@ const (
 // A lagJudge tells a queue in front of the loops from a wait that refusing would not cure. On cores that
 // others keep busy, or that the host takes away, every datagram waits, however few come.
 type lagJudge struct {
+	mean    time.Duration // of the whole lag
 	turn    time.Duration // that the process has lately waited for one
 	uncured time.Duration // the lag that is left at the floor
 	floor   float64       // to which a deep overload may lower the rate for a short wait
@@ -25,6 +26,7 @@ type lagJudge struct {
 // load ends a tick, in which the relay admits at that rate. deep says that an overload has lasted, and most are refused.
 func (j *lagJudge) load(lag, turn time.Duration, rate float64, deep bool) float64 {
 	j.turn += (min(turn, mostExcuse) - j.turn) / excuseTicks
+	j.mean += (min(lag, mostExcuse) - j.mean) / loadTicks
 	load := ratio(lag-min(2*j.turn, mostExcuse), fullLag)
 	if !deep {
 		j.uncured, j.floor = 0, 0
@@ -35,3 +37,6 @@ func (j *lagJudge) load(lag, turn time.Duration, rate float64, deep bool) float6
 	}
 	return max(load, ratio(lag-j.uncured, deepLag), 0)
 }
+
+// late reports whether phones hear late, whoever is to blame. Their early copies and second dials would then only add work.
+func (j *lagJudge) late() bool { return j.mean > fullLag }

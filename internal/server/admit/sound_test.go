@@ -109,3 +109,17 @@ func TestARelayWhoseGatewaysAreFullHoldsNoTCPConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestALateMachineIsSparedEarlyCopiesAndSecondDials(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.turn = longestTurn * 6 / 10
+		r.offer(5*time.Second, 40, refusal.New, r.turn)
+		if _, _, ok := r.Handshake(carrier, refusal.Early, r.turn); ok {
+			t.Error("an early copy is let in")
+		}
+		came := time.Now()
+		if _, ok := r.Connection(after(0), stating(refusal.Unstated)); !ok || time.Since(came) < r.turn {
+			t.Errorf("a TCP connection: admitted %v, after %v", ok, time.Since(came))
+		}
+	})
+}
