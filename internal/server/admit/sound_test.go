@@ -123,3 +123,36 @@ func TestALateMachineIsSparedEarlyCopiesAndSecondDials(t *testing.T) {
 		}
 	})
 }
+
+func TestAStallOnALateMachineFailsNoQuestion(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		r.turn = longestTurn * 6 / 10
+		r.offer(5*time.Second, 40, refusal.New, r.turn)
+		r.offer(2*time.Second, 40, refusal.New, floodLag)
+		if v := r.offer(10*time.Second, 40, refusal.New, r.turn); v.wait == refusal.MaxWait {
+			t.Errorf("after the stall: %+v", v)
+		}
+		if v := r.offer(10*time.Second, 40, refusal.New, r.turn); v.noHandshake > 0 {
+			t.Errorf("10 s later: %+v", v)
+		}
+	})
+}
+
+// Here the lateness is no excuse: the other roles on the relay's cores are busy with what it admits.
+func TestAnOverloadOfSharedCoresStillGetsAShortLag(t *testing.T) {
+	simulate(t, func(t *testing.T, r *rig) {
+		const capacity = 50 // in a tick
+		var queue int
+		var sum time.Duration
+		for at := time.Duration(0); at < 10*time.Second; at += Tick {
+			r.turn = time.Duration(queue) * Tick / capacity
+			v := r.ask(capacity*3/2, refusal.New, r.turn)
+			if queue = max(queue+v.admitted-capacity, 0); at >= 5*time.Second {
+				sum += r.turn
+			}
+		}
+		if mean := sum / (5 * time.Second / Tick); mean > 2*fullLag {
+			t.Errorf("the mean lag is %v", mean)
+		}
+	})
+}
