@@ -9,7 +9,7 @@ A first sketch had one bucket and final refusals. Its refusals were quick, but i
 
 ## What shipped
 
-[The relay's page](../docs/protocol/relay.md#overload) has the rules. One load steers one bucket, and a priority only says how much of the bucket a caller must leave. `admit` has about 820 lines, where the aim was 700.
+[The relay's page](../docs/protocol/relay.md#overload) has the rules. One load steers one bucket, and a priority only says how much of the bucket a caller must leave. `admit` has about 840 lines, where the aim was 700.
 Fairness among sources and the shortage of nodes kept their rules, and are 242 of those. The loops also lost their 66 lines of reading ahead.
 
 ## Booking or a final refusal
@@ -98,7 +98,7 @@ A review played relays that can carry all that they are offered (`admit/sound_te
 | Story | What happened | Cause, and cure |
 |---|---|---|
 | Every turn and every datagram is 75 ms late | 4% were admitted | The whole lag counted. Twice the process's wait for a turn is now put down to the machine, as at `3c689641` |
-| A stall of 20 s, and then a lag of 8 ms | 3% were admitted, for good | The short limit applied down to 70% of the rate, which was under the least rate. The lag that is left at that floor is now taken as uncured, in place of a floor that crept up |
+| A stall of 20 s, and then a lag of 8 ms | 3% were admitted, for good | The short limit applied down to 70% of the rate, which was under the least rate. The lag that is left at that floor is now taken as uncured |
 | A stall at the start, on a machine whose waits never fall under 60 ms | 12% were admitted 10 s later | Only a load under a half hurried the rate. Two seconds under a full load now do, more slowly |
 | A hiccup every 1.7 s | Final refusals after 14 of them | One refusal counted as a backlog for 2 s. While the book is open, only a backlog or half a second does |
 | Ten times the load for 8 s | Final refusals 2 s after its end | The rate's own recovery counted toward the ten seconds. It no longer does |
@@ -108,6 +108,15 @@ A review played relays that can carry all that they are offered (`admit/sound_te
 
 Two real fleets then took 150 questions a second side by side, each on one core that it shared with two endless loops and a guest's load of 300. Of about 6,000 questions, 770 failed before all but the last cure, and 1 with them.
 That is one run each, and the neighbours differed. On the same guest `faults-in-overload` answered 11,413 questions before the cures, beside 11,532 at `3c689641`. But 138 ended as `offline`, against 24, and 185 answers were cut at their deadlines, against 24. Both generators ran 4 s late, and we did not trace those.
+
+**The excuse alone made an overload worse,** since a fleet that shares its cores makes its own turns late. These are cuts of `knee.json` on one core that carries about 290 a second, each beside the code before the cures. That code's own figures varied by a third from run to run.
+
+| Code, adding to the row above | Near the capacity | Answers a second at 600 |
+|---|---|---|
+| An excuse of up to 150 ms | At 300, a storm of TCP dials, and 71 failed a second. Before: none | 83 to 158. Before: 88 to 219 |
+| At most 100 ms, and a late relay refuses early copies and holds TCP dials | At 248, a p99 of 222 ms. Before: 903 | 201 to 246. Before: 319 to 334 |
+| Once a backlog has stood for a second, the whole lag counts for a trial of 3 s | At 292, a p99 of 0.7 to 1 s, and none failed. Before: 7.9 s, and 16 to 110 failed a second | 205 to 248. Before: 223 to 264 |
+| **The floor of a deep overload creeps up, as it did** | At 312, a p99 of 375 ms. Before: 3,605 | 177 to 260. Before: 192 to 247 |
 
 ## Wrong guesses
 
