@@ -7,7 +7,7 @@ So a fleet that added issuers made each answer dearer. With nine in place of thr
 
 ## Options
 
-Only the last was built.
+Only the last was built at first.
 
 | Option | Why not |
 |---|---|
@@ -50,12 +50,25 @@ Each account got exactly its quota of 40. No `left` was too low, so no repeat wa
 | `3c689641` | 556, 545, 538 | 839, 783, 841 | 238 to 303 |
 | With keepers | 610, 622, 659 | 666, 691, 720 | 56 to 69 |
 
-A request makes four calls in both, which a test counts. An idle issuer takes 0.012 cores, so six more explain 30 µs of what is left. The load is the same in both columns, so each of nine also sleeps and wakes more for a request.
-The newer commit holds other changes. We have not traced why its three issuers cost 75 µs more.
+A request makes four calls whatever the number of issuers, which a test counts. An idle issuer takes 0.012 cores, so six more explain 30 µs of what is left. The load is the same in both columns, so each of nine also sleeps and wakes more for a request.
+
+**Three issuers cost 75 µs more than before, because a stock client's request now makes four calls where it made two.** It leaves no receipt, but the keepers must still hear its count.
+The drill's refills are such requests. A phone's own made four in both. We had suspected the drill of buying more tokens, but both commits issue 1.12 for an answer.
+
+So the calls now go over [sessions](../docs/protocol/log.md#sessions), which need one write each way and no second listener. These are one run each of the same cut, in turn on one guest, under `perf`:
+
+| µs an answer | Issuer | Relay and gateway, for the drift | The issuer over those |
+|---|---|---|---|
+| `3c689641` | 596 | 1,864 | 0.320 |
+| Keepers over HTTP/2 | 693 | 1,879 | 0.369 |
+| **Keepers over sessions** | 641 | 1,940 | 0.330 |
+
+The calls still take about 90 µs, and their wake-ups up to 30 more. A stock client's count could ride on the next call to the same keeper, which would halve that. It was not built.
 
 ## What it costs
 
 - An issuer stores the counts of the accounts that it keeps: 12 bytes and a map's overhead for each issuer that has served one today.
 - A reply that is lost costs its tokens if the signer and both keepers go out of the next issuer's reach before the repeat. So it does if either issuer was cut off under a second before, and still counts as in touch.
   Before, every issuer had the receipt or asked the ledger. With three issuers nothing has changed.
+- A session carries no pings. An issuer learns that an idle one is dead only at its next call, whose receipt then goes to the ledger.
 - One crash no longer loses any count, where it lost the crashed issuer's. Losing both keepers between two requests loses the others'.

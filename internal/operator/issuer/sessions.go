@@ -13,7 +13,7 @@ import (
 )
 
 // callIssuers returns a client that keeps a session with each issuer that it calls. A request for tokens makes
-// four calls, and they would cost about twice as much over HTTP/2 (journal/keepers.md).
+// four calls, and over HTTP/2 they would add a tenth to an issuer's CPU (journal/keepers.md).
 func callIssuers(id *mtls.Identity) (_ *http.Client, hangUp func()) {
 	client := id.HTTPClient(mtls.Issuer)
 	sessions := session.NewTransport(func() *http.Transport { return id.Transport(mtls.Peer{Role: mtls.Issuer}) })
