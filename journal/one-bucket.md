@@ -118,6 +118,8 @@ That is one run each, and the neighbours differed. On the same guest `faults-in-
 | Once a backlog has stood for a second, the whole lag counts for a trial of 3 s | At 292, a p99 of 0.7 to 1 s, and none failed. Before: 7.9 s, and 16 to 110 failed a second | 205 to 248. Before: 223 to 264 |
 | **The floor of a deep overload creeps up, as it did** | At 312, a p99 of 375 ms. Before: 3,605 | 177 to 260. Before: 192 to 247 |
 
+With all of these, `surge` and `faults-in-overload` passed on eight cores of a busy guest, in one run each. The second answered 14,428 questions, and none ended as `offline`. An earlier `surge`, after the first row, failed while its generator ran 8 s late.
+
 ## Wrong guesses
 
 - **That a burst can afford every TCP handshake.** Once hellos wait 150 ms, cold phones all dial TCP. With 2,200 such handshakes a second the loop went 400 ms without a turn, which sent more phones to TCP.
