@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,12 +32,14 @@ func (g *Group) Run(l *Link) {
 	}
 	g.announce()
 	g.links[l] = struct{}{}
-	if g.closed {
-		l.Close()
-	} else {
+	closed := g.closed
+	if !closed {
 		l.Notify(nil, g.told)
 	}
 	g.mu.Unlock()
+	if closed {
+		l.Close()
+	}
 	_ = l.Run() // it is for the peer to dial again
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -100,9 +103,10 @@ func Drain(limit time.Duration, open ...*atomic.Int64) {
 // Close closes every link, and any that joins later.
 func (g *Group) Close() {
 	g.mu.Lock()
-	defer g.mu.Unlock()
 	g.closed = true
-	for l := range g.links {
+	links := maps.Clone(g.links)
+	g.mu.Unlock() // A link may wait for its last write before it closes.
+	for l := range links {
 		l.Close()
 	}
 }
