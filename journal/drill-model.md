@@ -38,8 +38,28 @@ People's gaps of minutes are capped at one, or no chat would have a later turn w
 | Quiet | 17.5 | 49.7 | 316 | 6.0 | 6,617 | 3,670 | 1,918 | 15,910 |
 | The guest's cores waited 916 s for their host | 117 | 105 | 356 | 39 | 8,837 | 4,928 | 3,160 | 22,790 |
 
-**The comparison with `3c689641` failed.** All three of its runs, and the third of this version, were ended at a limit of 125 s, and left no report. The likely cause is a long answer that began just as the phones were told to leave, which can hold a cut up for 80 s more.
+**The first comparison with `3c689641` failed.** All three of its runs, and the third of this version, were ended at a limit of 125 s, and left no report. The likely cause is a long answer that began just as the phones were told to leave, which can hold a cut up for 80 s more.
 Give it 200 s. The only pair is two runs of 20 s on three overloaded cores, with answers capped at 300 tokens: the node took 20,500 µs an answer on `3c689641`, and 10,700 with paced reads.
 
 The node is the largest part. In a profile at 150 open answers a node, reading the server's stream was 41% of its time, the pacing wheel 16%, and the runtime's monitor thread 10%. System calls were 31%.
 A chunk's oldest token was 316 ms old at p99, which is two paces. It was 210 ms in a run of `small`. Reads [were missing their tick](answers-by-the-tick.md#how-it-works), by the slack of the node's timers. These runs came before that was mended.
+
+## Beside `3c689641`
+
+The same cut then ran with a guest of 32 cores to itself, at `eaa4a23f`, in the order of these rows. Each run took 82 to 99 s, and answered 2,957 to 2,992 questions. Another 1,516 to 1,547 phones left, most of them at the cut's end. None failed, and no promise broke.
+[Performance](../docs/performance.md#chats-through-a-model) has the waits.
+
+| µs an answer | Node | Relay | Gateway | Issuer | Ledger | Log | Platform | All roles | The mock | Stolen, % |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `3c689641` | 54,500 | 4,484 | 2,841 | 1,122 | 1,532 | 815 | 340 | 65,660 | 28,870 | 3.2 |
+| `eaa4a23f` | 6,759 | 3,851 | 2,005 | 1,202 | 1,134 | 1,350 | 276 | 16,620 | 19,170 | 1.7 |
+| `3c689641` | 69,950 | 5,416 | 4,016 | 1,454 | 2,445 | 1,214 | 674 | 85,230 | 32,260 | 27 |
+| `eaa4a23f` | 5,903 | 3,315 | 1,729 | 1,057 | 980 | 1,111 | 235 | 14,360 | 16,630 | 0.9 |
+| `3c689641` | 48,670 | 4,051 | 2,482 | 1,041 | 1,381 | 726 | 310 | 58,690 | 26,140 | 0 |
+| `eaa4a23f` | 6,497 | 3,684 | 1,906 | 1,124 | 1,024 | 1,189 | 266 | 15,720 | 18,450 | 0 |
+
+In the last pair, which lost nothing to the host, the node takes 0.13 of its former CPU, and all roles 0.27. The old side ran its release's own programs, and the new side the drill's, which also take the checker's notes.
+
+- **The late reads are gone.** A chunk's oldest token is 187 ms old at p99, where it was 316. The old release has 170, so reading before the tick costs 17 ms.
+- **A later turn on the 60 ms link still misses its 35 ms,** with 49 to 54. Later turns on both links have a median of 11 to 14 ms. We did not trace the tail.
+- **The log costs more:** 1,189 µs against 726 in that pair. We did not trace that either.

@@ -84,7 +84,7 @@ Each ran unchanged, once unless the row says otherwise, on eight cores of a busy
 | `surge`, `faults-in-overload`, `three-surges`, `busy-devices`, `overload`, `short`, `chats` | Passed before the last change to the haste. The first two also passed on a draft. `overload` had a goodput of 0.89, and refusals of 103 ms, and passed again afterwards |
 | `surge`, with the phones and nodes of `3c689641`, and this admission patched into its relays and gateways | Passed. None ended as `offline` |
 | `mobile` | Failed, with 101 and 156 ms for limits of 90 and 150, while unit tests ran on its cores. Passed without them, with 85 and 145 |
-| `zone-loss`, which has no scale under `one_machine` | **Failed** its waits, with 1,202 and 983 ms, and no question failed. The cores were full before the cut, with a p99 of 360 to 720 ms, so it needs a run on 32 |
+| `zone-loss`, which has no scale under `one_machine` | **Failed** its waits, with 1,202 and 983 ms, and no question failed. The cores were full before the cut, with a p99 of 360 to 720 ms, so it needed a run on 32. There `d1d5a95e` passed, in one run: 976 ms in the cut's first 10 s, then 43 to 85, while the host stole 10%. None of 168,349 questions failed, and phones made 9,883 redraws |
 
 **On one core at 13 times the load, the draft answered about 80 a second,** where [earlier versions](admission.md#on-one-core-at-thirteen-times-the-load) had 136 to 246 with other drills. The relays sat at their least rate, and refusing took their share of the core. We made no run of the old code beside it.
 
@@ -119,6 +119,12 @@ That is one run each, and the neighbours differed. On the same guest `faults-in-
 | **The floor of a deep overload creeps up, as it did** | At 312, a p99 of 375 ms. Before: 3,605 | 177 to 260. Before: 192 to 247 |
 
 With all of these, `surge` and `faults-in-overload` passed on eight cores of a busy guest, in one run each. The second answered 14,428 questions, and none ended as `offline`. An earlier `surge`, after the first row, failed while its generator ran 8 s late.
+
+## The knee after the cures
+
+`knee.json` ran once more at `one_machine`, at `d1d5a95e`, on a guest of 32 cores whose host stole 3.5%. [Performance](../docs/performance.md#up-to-capacity-and-beyond) has its steps.
+**Its waits beyond the capacity were about four and three times as long as before the cures:** 951 and 825 ms, against 215 and 322. Its goodputs were 0.97, against 0.83 and 0.84. The guests differed.
+No promise broke. Beside the refusals, 183 answers broke at their deadlines, and one question met its deadline before any answer.
 
 ## Wrong guesses
 

@@ -65,4 +65,7 @@ A build that rests no seat ran in turn with the real one. The figures are the wa
 
 The third run that rested none shed questions, and gives no figure. No run had a redraw, and none that rested took a sound seat for slow. Both seats were back 23 s after the stutter's end.
 In the first three runs the guest's cores waited 490 to 1,160 s for their host. Every node is then late, and a stutter is no outlier. The same happened on three overloaded cores with 50 nodes.
-The windows are short: the whole of the second quiet run had a p99 of 35 ms, from a stall outside them. The workload has not been played at its full length.
+The windows are short: the whole of the second quiet run had a p99 of 35 ms, from a stall outside them.
+
+The whole workload then passed at `one_machine`, in one run of `d1d5a95e` with real phones and 32 cores to itself. The sound p99 was 18.8 ms, and the ratios were 1.195 in the first 20 s and 0.96 in the second minute.
+The four seats rested after 37 s, and were back 8 s after the end. Of 242,591 answers none needed a redraw, and no question failed.
