@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -97,14 +98,25 @@ func (s *batchSocket) read() ([]datagram, bool, error) {
 	if errno != 0 {
 		return nil, false, os.NewSyscallError("recvmmsg", errno)
 	}
+	skew := clockSkew()
 	for i := range received {
 		m, parts, d := &s.in[i], &s.inParts[i], &s.datagrams[i]
 		*d = datagram{from: quic.Path{Remote: parts.name.get()}, data: unsafe.Slice(parts.buffer.Base, m.length)}
-		d.takeControl(unsafe.Slice(m.Control, m.Controllen))
+		if d.takeControl(unsafe.Slice(m.Control, m.Controllen)); d.arrived != 0 {
+			d.arrived += skew
+		}
 		m.Namelen = unix.SizeofSockaddrInet6 // the kernel has shortened both
 		m.SetControllen(controlRoom)
 	}
 	return s.datagrams[:received], received == readBatch, nil
+}
+
+// clockSkew returns by how many nanoseconds the process's clock is ahead of the kernel's, which stamps the datagrams.
+// Admission would take any such lead for a queue that never drains.
+func clockSkew() int64 {
+	var kernel unix.Timeval
+	_ = unix.Gettimeofday(&kernel) // it fails only for a bad address
+	return time.Now().UnixNano() - kernel.Nano()
 }
 
 // takeControl reads the control messages that tune asked for.
