@@ -122,9 +122,24 @@ With all of these, `surge` and `faults-in-overload` passed on eight cores of a b
 
 ## The knee after the cures
 
-`knee.json` ran once more at `one_machine`, at `d1d5a95e`, on a guest of 32 cores whose host stole 3.5%. [Performance](../docs/performance.md#up-to-capacity-and-beyond) has its steps.
-**Its waits beyond the capacity were about four and three times as long as before the cures:** 951 and 825 ms, against 215 and 322. Its goodputs were 0.97, against 0.83 and 0.84. The guests differed.
-No promise broke. Beside the refusals, 183 answers broke at their deadlines, and one question met its deadline before any answer.
+`knee.json` ran once more at `one_machine`, at `d1d5a95e`, and its waits beyond the capacity were three to four times those above. So that code then ran in turn with `434e72a0`, the last commit before the cures, on one guest of 32 cores whose host stole about 0.1% at most.
+Cells give the figures at two and three times the base rate. Every run failed its waits, and none broke a promise.
+
+| Code | Goodput | p99 of answers, ms | Of chunks | Of refusals | Answered in all | Broken at their deadlines |
+|---|---|---|---|---|---|---|
+| After the cures, on another guest that lost 3.5% | 0.97; 0.97 | 951; 825 | 207; 194 | 340; 453 | 220,462 | 183 |
+| Before | 0.90; 0.89 | 243; 388 | 96; 93 | 166; 175 | 235,530 | 22 |
+| After | 0.99; 0.93 | 751; 903 | 210; 226 | 316; 529 | 255,822 | 86 |
+| Before | 0.95; 0.87 | 485; 344 | 103; 103 | 207; 176 | 251,332 | 17 |
+| After | 0.89; 0.91 | **13,010**; 699 | 162; 179 | **16,720**; 262 | 260,017 | **885** |
+| Before | 0.98; 0.90 | 213; 226 | 91; 80 | 157; 159 | 242,459 | 6 |
+| After | 0.94; 0.92 | 651; 619 | 165; 178 | 274; 324 | 245,753 | 25 |
+
+**What ships waits two to three times as long in a lasting overload, and breaks more answers.** It answers 4% more. Up to the base rate the two are alike. In three runs after the cures, 1, 1 and 4 questions also ended as `deadline`, and none did before.
+
+We did not bisect it, and the gateway's window also lies between the two commits. Our guess is the excuse for a late machine: on shared cores an overload makes its own turns late, so the relay lets a longer queue stand.
+In the run of 13 s, nearly all who asked in the first 30 s above the base rate were answered, so we think that places were booked for far longer than ten seconds. We did not trace why.
+All these runs came before [the relay timed its datagrams on the kernel's clock](bugs/a-clock-that-leads-the-kernel.md).
 
 ## Wrong guesses
 
