@@ -3,6 +3,7 @@
 One entry for each fault: who found it, how it showed, its cause, the fix or the attempt that failed, its tests and its costs.
 The finders were models, testing the unchanged programs. [One entry](../open-bugs.md) lists what is still open, with each bug's test.
 
+- [a-clock-that-leads-the-kernel](a-clock-that-leads-the-kernel.md): A clock that leads the kernel's looked like a queue
 - [absent-phone-stalls-relays](absent-phone-stalls-relays.md): One long-absent phone stopped every other
 - [allof-as-object-crashes-server](allof-as-object-crashes-server.md): An `allOf` that was an object crashed the model server
 - [allof-forces-the-answer](allof-forces-the-answer.md): An `allOf` of several objects forced another answer than the model's
