@@ -239,6 +239,33 @@ groups:
         annotations:
           summary: "The models fail over 5% of their questions."
           runbook_url: "{{ $externalLabels.repository_url }}docs/operations/runbook.md#modelfailing"
+      - alert: ReleaseFailing
+        # The pool's newest release is measured against the other that it ran in the last hour, or the best of them.
+        expr: >-
+          (sum by (pool, release) (increase(blindlot_model_answers_total{outcome=~"failed|empty"}[5m])) / (sum by (pool, release) (increase(blindlot_model_answers_total{outcome!="rejected"}[5m])) > 0)
+          and on (pool, release) blindlot_controller_pool_newest_release
+          and sum by (pool, release) (increase(blindlot_model_answers_total{outcome=~"failed|empty"}[5m])) >= 5)
+          > on (pool) group_left () 0.01 + 2 * min by (pool) (
+          sum by (pool, release) (increase(blindlot_model_answers_total{outcome=~"failed|empty"}[1h])) / (sum by (pool, release) (increase(blindlot_model_answers_total{outcome!="rejected"}[1h])) > 0)
+          unless on (pool, release) blindlot_controller_pool_newest_release)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The newest release, {{ $labels.release }}, fails over twice as many of its questions as the last."
+          runbook_url: "{{ $externalLabels.repository_url }}docs/operations/runbook.md#releasefailing"
+      - alert: ReleaseSlower
+        # The sums have noise, so each release needs 500 answers.
+        expr: >-
+          (sum by (pool, release) (increase(blindlot_model_first_token_seconds_total[3m])) / (sum by (pool, release) (increase(blindlot_model_finished_answers_total[3m])) >= 500)
+          and on (pool, release) blindlot_controller_pool_newest_release)
+          > on (pool) group_left () 0.25 + 1.5 * min by (pool) (
+          sum by (pool, release) (increase(blindlot_model_first_token_seconds_total[1h])) / (sum by (pool, release) (increase(blindlot_model_finished_answers_total[1h])) >= 500)
+          unless on (pool, release) blindlot_controller_pool_newest_release)
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The newest release, {{ $labels.release }}, takes much longer to begin an answer than the last."
+          runbook_url: "{{ $externalLabels.repository_url }}docs/operations/runbook.md#releaseslower"
       - alert: ModelAnswersCutShort
         expr: "sum(rate(blindlot_model_answers_total{outcome=~\"truncated|empty\"}[30m])) > 0.1 * sum(rate(blindlot_model_answers_total[30m]))"
         for: 30m

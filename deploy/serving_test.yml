@@ -111,6 +111,57 @@ tests:
         expr: *firing
         exp_samples: [{labels: '{alertname="ModelFailing"}', value: 1}, {labels: '{alertname="QuestionsFailing"}', value: 1}]
 
+  - name: a trial on one seat in a thousand begins at ten minutes, and fails one question in ten
+    interval: 1m
+    input_series:
+      - {series: 'blindlot_canary_answered_timestamp_seconds', values: 0+60x30}
+      - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="b"}', values: 1x30}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="a",outcome="whole"}', values: 0+160000x30}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="a",outcome="failed"}', values: 0+160x30}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="b",outcome="whole"}', values: 0x10 144+144x19}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="b",outcome="failed"}', values: 0x10 16+16x19}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 13m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="ReleaseFailing"}', value: 1}]
+
+  - name: a trial that mends the last release, in a pool that fails more than another and whose users send bad questions
+    interval: 1m
+    input_series:
+      - {series: 'blindlot_canary_answered_timestamp_seconds', values: 0+60x30}
+      - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="b"}', values: 1x30}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="a",outcome="whole"}', values: 0+1536x30}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="a",outcome="failed"}', values: 0+64x30}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="b",outcome="whole"}', values: 0+157x30}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="b",outcome="failed"}', values: 0+3x30}
+      - {series: 'blindlot_model_answers_total{pool="chat",release="b",outcome="rejected"}', values: 0+160x30}
+      - {series: 'blindlot_model_answers_total{pool="voice",release="a",outcome="whole"}', values: 0+160000x30}
+      - {series: 'blindlot_model_answers_total{pool="voice",release="a",outcome="failed"}', values: 0x30}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: *firing
+        exp_samples: []
+
+  - name: a trial that takes twice as long to begin its answers
+    interval: 1m
+    input_series:
+      - {series: 'blindlot_canary_answered_timestamp_seconds', values: 0+60x30}
+      - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="b"}', values: 1x30}
+      - {series: 'blindlot_model_finished_answers_total{pool="chat",release="a"}', values: 0+32000x30}
+      - {series: 'blindlot_model_first_token_seconds_total{pool="chat",release="a"}', values: 0+32000x30}
+      - {series: 'blindlot_model_finished_answers_total{pool="chat",release="b"}', values: 0x10 1600+1600x19}
+      - {series: 'blindlot_model_first_token_seconds_total{pool="chat",release="b"}', values: 0x10 3200+3200x19}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 13m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="ReleaseSlower"}', value: 1}]
+
   - name: a model that is slow, and runs out of tokens
     interval: 1m
     input_series:

@@ -90,7 +90,7 @@ func wayBack(status api.Status) (attest.Measurement, error) {
 	}
 	var list strings.Builder
 	table := tabwriter.NewWriter(&list, 0, 0, 2, ' ', 0)
-	printReleases(table, inForce)
+	printReleases(table, inForce, nil)
 	printRollout(table, status.Rollout)
 	_ = table.Flush() // a Builder takes all
 	return attest.Measurement{}, fmt.Errorf("%s, so nothing was changed. Name one of these with \"blindlot release rollout\":\n%s", why, strings.TrimRight(list.String(), " \n"))

@@ -157,7 +157,7 @@ func printFleet(w io.Writer, f *api.Status) {
 	printPools(w, f.Pools)
 	printRegions(w, f.Regions)
 	fmt.Fprintln(w, "\nReleases")
-	printReleases(w, f.Releases)
+	printReleases(w, f.Releases, f.Cohorts)
 	if f.Pools == nil {
 		printRollout(w, f.Rollout)
 	}
@@ -168,24 +168,7 @@ func printFleet(w io.Writer, f *api.Status) {
 		}
 	}
 	fmt.Fprintln(w)
-}
-
-func printReleases(w io.Writer, releases []api.Release) {
-	for _, r := range releases {
-		state := fmt.Sprintf("%d of %d seats live", r.Live, r.Seats)
-		if r.Answered+r.Failed > 0 {
-			state += fmt.Sprintf("; their engines answered %d and failed %d", r.Answered, r.Failed)
-		}
-		if r.Revoked {
-			state = "revoked"
-		} else if r.Unapproved {
-			state = "not approved"
-		}
-		if r.LostBinary != "" {
-			state += "; no log replica in reach has its binary: publish it again"
-		}
-		fmt.Fprintf(w, "  %s\tentry %d\tcommit %.12q\t%s\t%s\n", r.Measurement, r.Index, r.Commit, state, r.Name)
-	}
+	printCohorts(w, f.Cohorts)
 }
 
 func printRollout(w io.Writer, p *api.Progress) {

@@ -156,9 +156,7 @@ func (e *Engine) Watch(ctx context.Context) error {
 
 // Health implements node.Watcher.
 func (e *Engine) Health() launch.EngineHealth {
-	health := e.tally.published()
-	health.FailedTests, health.Doubted = e.tester.failures.Load(), e.tester.doubtsSeat()
-	return health
+	return launch.EngineHealth{Counts: e.tally.published(), FailedTests: e.tester.failures.Load(), Doubted: e.tester.doubtsSeat()}
 }
 
 // Answer implements node.Engine. When the phone goes, the connection closes,
@@ -168,6 +166,7 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 }
 
 func (e *Engine) answer(ctx context.Context, q *node.Question, a node.Answer) error {
+	size := len(q.Body)
 	var j *job
 	var err error
 	switch q.Method + " " + q.Path {
@@ -189,15 +188,14 @@ func (e *Engine) answer(ctx context.Context, q *node.Question, a node.Answer) er
 		return err
 	}
 	if err != nil {
-		err = problem.New(problem.Rejected, "%v", err)
-		e.tally.add(err, &job{})
-		return err
+		e.tally.addInvalid()
+		return problem.New(problem.Rejected, "%v", err)
 	}
 	err = e.run(ctx, j)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	e.tally.add(err, j)
+	e.tally.add(err, j, size, ctx.Value(scheduledKey{}).(*scheduled).usage)
 	return err
 }
 

@@ -295,7 +295,7 @@ func TestAQuestionThatFailsOnAHealthyServerGoesNoFurther(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Hour)
-		if want := (launch.EngineHealth{Whole: 1, Rejected: 95, FirstToken: [5]uint64{1}}); s.Health() != want || len(s.died) > 0 {
+		if want := (launch.EngineHealth{Counts: launch.Counts{Whole: 1, Finished: 1, Failed: 95}}); s.Health() != want || len(s.died) > 0 {
 			t.Errorf("got %+v, and %d deaths", s.Health(), len(s.died))
 		}
 	})

@@ -39,11 +39,14 @@ var (
 	namedField = regexp.MustCompile(`"param": ?"(\w+)"|'loc': (?:\('body', '|'body\.)(\w+)|support (reasoning_effort)`)
 )
 
-// causes are the other refusals that an app can mend.
-var causes = []struct {
+// A knownRefusal is the node's refusal for some words of a server's.
+type knownRefusal struct {
 	said    *regexp.Regexp
 	refusal serverRefusal
-}{
+}
+
+// causes are the other refusals that an app can mend.
+var causes = []knownRefusal{
 	{regexp.MustCompile(`image input is not supported`), refusedAs(`this model reads no photos: leave out each "image_url"`)},
 	{regexp.MustCompile(`audio input is not supported`), refusedAs(`this model hears no recordings: leave out each "input_audio"`)},
 	{regexp.MustCompile(`is not a multimodal model`), refusedAs(`this model reads only text: leave out each "image_url" and "input_audio"`)},

@@ -249,15 +249,8 @@ func (rs *replicas) Health() launch.EngineHealth {
 		}
 		h := e.Health()
 		sum.Doubted = sum.Doubted && (h.Doubted || !r.up.Load())
-		sum.Whole += h.Whole
-		sum.Truncated += h.Truncated
-		sum.Empty += h.Empty
-		sum.Rejected += h.Rejected
-		sum.Failed += h.Failed
+		sum.Add(h.Counts)
 		sum.FailedTests += h.FailedTests
-		for bucket, count := range h.FirstToken {
-			sum.FirstToken[bucket] += count
-		}
 	}
 	return sum
 }

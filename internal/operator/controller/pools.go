@@ -2,6 +2,7 @@ package controller
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+	"slices"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
@@ -28,6 +29,29 @@ func (l *leader) describePool(part plan.Part, picture *health.Picture) api.PoolS
 	}
 	return p
 }
+
+// describeCohorts sums a pool's counts for each release that its seats run.
+func describeCohorts(part plan.Part, picture *health.Picture, rollout *api.Progress) []api.Cohort {
+	cohorts := make([]api.Cohort, len(part.Releases))
+	for i, r := range part.Releases {
+		cohorts[i] = api.Cohort{Pool: part.Pool.Name, Release: r.Measurement, Newest: rollout != nil && rollout.Release == r.Measurement}
+	}
+	for i, s := range part.Seats {
+		h := picture.Seat(i)
+		if s.Release == 0 || h.Running != part.Measurement(s.Release) {
+			continue
+		}
+		c := &cohorts[s.Release-1]
+		c.Seats, c.Answered, c.Failed = c.Seats+1, c.Answered+h.Answered, c.Failed+h.Failed
+		if h.Counts != nil {
+			c.Sample.Add(*h.Counts)
+		}
+	}
+	return slices.DeleteFunc(cohorts, func(c api.Cohort) bool { return c.Seats == 0 })
+}
+
+var newestRelease = prometheus.NewDesc("blindlot_controller_pool_newest_release",
+	"1 for the release of the pool's latest rollout, while seats run it.", []string{"pool", "release"}, nil)
 
 // poolMetrics are those of each pool. A fleet that names none has one, whose label is empty. A replica that does not lead has none.
 type poolMetrics struct{ *controller }
@@ -59,6 +83,7 @@ func (poolMetrics) Describe(out chan<- *prometheus.Desc) {
 	for _, g := range poolGauges {
 		out <- g.desc
 	}
+	out <- newestRelease
 }
 
 func (m poolMetrics) Collect(out chan<- prometheus.Metric) {
@@ -66,7 +91,13 @@ func (m poolMetrics) Collect(out chan<- prometheus.Metric) {
 	if l == nil {
 		return
 	}
-	for _, p := range l.gauged().Pools {
+	status := l.gauged()
+	for _, c := range status.Cohorts {
+		if c.Newest {
+			out <- prometheus.MustNewConstMetric(newestRelease, prometheus.GaugeValue, 1, c.Pool, c.Release.String())
+		}
+	}
+	for _, p := range status.Pools {
 		for _, g := range poolGauges {
 			out <- prometheus.MustNewConstMetric(g.desc, prometheus.GaugeValue, float64(g.value(p)), p.Name)
 		}

@@ -61,7 +61,9 @@ func (l *leader) describe() api.Status {
 	}
 	var offShift manifest.Roster
 	for i, part := range f.Parts() {
-		p := l.describePool(part, part.Picture(picture))
+		own := part.Picture(picture)
+		p := l.describePool(part, own)
+		status.Cohorts = append(status.Cohorts, describeCohorts(part, own, p.Rollout)...)
 		p.Pool = f.Approved()[i]
 		p.Live -= resting.Len() - resting.Without(p.Roster).Len()
 		if p.Shift = plan.Shift(p.Pool, f.Date); p.Shift != nil {

@@ -35,7 +35,8 @@ type node struct {
 	// refused tells why the platform ends the node.
 	refused chan error
 	// counts are the engine's, as last heard.
-	counts launch.EngineHealth
+	counts  launch.EngineHealth
+	placing placing
 	// unanswered counts the polling rounds since the node last spoke.
 	unanswered atomic.Int32
 	quotedOnce bool        // only the goroutine that reads the node uses it

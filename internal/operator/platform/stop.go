@@ -45,7 +45,7 @@ func (n *node) stop(ctx context.Context, handOver bool) {
 	})
 	<-n.left
 	n.setPID(0)
-	n.models.observe(n.number, launch.EngineHealth{}, launch.Health{})
+	n.models.setLoad(n.number, launch.Health{})
 	n.update(func(h *api.SeatHealth) { h.Ready, h.Finishing, h.Doubted = false, false, false })
 }
 

@@ -80,7 +80,11 @@ func (n *node) report(health launch.Health) {
 		n.started.Store(true)
 	}
 	n.model.killHung(health.Engine.DeadServers &^ n.counts.DeadServers)
-	n.models.observe(n.number, n.counts, health)
+	if s := n.mirror.Latest(); s != nil {
+		n.placing.place(s.Manifest(), n.number)
+	}
+	n.models.setLoad(n.number, health)
+	n.models.count(cohort{n.placing.pool, n.measurement}, n.counts, health.Engine)
 	n.counts = health.Engine
 	n.update(func(h *api.SeatHealth) {
 		h.Ready, h.Answered, h.Failed = health.Ready && !n.stopping.Load(), health.Answered, health.Failed
@@ -91,7 +95,10 @@ func (n *node) report(health launch.Health) {
 			h.Cause = "its model is slow, silent or wrong, so the node holds questions back until its test passes"
 		}
 		h.Load = float64(health.Busy+health.Queued) / float64(max(health.Slots, 1))
-		h.Slots, h.Speed = health.Slots, health.Speed
+		h.Slots, h.Speed, h.Counts = health.Slots, health.Speed, nil
+		if n.placing.sampled && health.Engine.Counts != (launch.Counts{}) {
+			h.Counts = new(health.Engine.Counts)
+		}
 	})
 }
 

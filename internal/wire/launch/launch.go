@@ -94,16 +94,9 @@ const MaxHandles = 2048
 // ends each answer well before that, so it is for an engine or a phone that would keep the seat for ever.
 const LongestStop = time.Hour
 
-// EngineHealth counts how a model's answers have ended. The counts move for many questions
-// at once, so that none shows what became of one question.
+// EngineHealth is how a model and its servers fare.
 type EngineHealth struct {
-	Whole     uint64 `json:"whole"`
-	Truncated uint64 `json:"truncated"`
-	Empty     uint64 `json:"empty"`
-	Rejected  uint64 `json:"rejected"`
-	Failed    uint64 `json:"failed"`
-	// FirstToken counts answers by the first of FirstTokenBounds that their first token met. Its last entry counts the rest.
-	FirstToken [len(FirstTokenBounds) + 1]uint64 `json:"first_token"`
+	Counts
 	// FailedTests counts the node's own test questions that got no answer. It moves at once.
 	FailedTests uint64 `json:"failed_tests"`
 	// DeadServers has a bit for each of several servers that has failed its tests for good. The platform launches that one again.
@@ -114,9 +107,6 @@ type EngineHealth struct {
 	// The node is then not ready. It has not shown that the fault is the server's, since some answer may still be open.
 	Doubted bool `json:"doubted,omitzero"`
 }
-
-// FirstTokenBounds divide the times from a question's start to the model's first token.
-var FirstTokenBounds = [...]time.Duration{250 * time.Millisecond, time.Second, 4 * time.Second, 16 * time.Second}
 
 type message struct {
 	// From the platform.

@@ -94,6 +94,8 @@ type SeatHealth struct {
 	Cause    string `json:"cause,omitempty"`
 	Answered uint64 `json:"answered,omitempty"`
 	Failed   uint64 `json:"failed,omitempty"`
+	// Counts are a model's. Only a few seats of each pool and release send them, and they are never urgent.
+	Counts *launch.Counts `json:"counts,omitempty"`
 	// Guest is nil unless the seat's chip has given a report.
 	Guest *Guest `json:"guest,omitempty"`
 }
@@ -346,10 +348,12 @@ type Status struct {
 	// Ledger is nil if the leader is of an earlier release.
 	Ledger *LedgerStatus `json:"ledger,omitempty"`
 	// Current is the release that a new seat gets. It and Rollout are the first pool's.
-	Current      attest.Measurement `json:"current,omitzero"`
-	Releases     []Release          `json:"releases"`
-	Rollout      *Progress          `json:"rollout,omitempty"`
-	GatewayEpoch uint32             `json:"gateway_epoch"`
-	TokenEpoch   uint32             `json:"token_epoch"`
-	RootVersion  uint32             `json:"root_version"`
+	Current  attest.Measurement `json:"current,omitzero"`
+	Releases []Release          `json:"releases"`
+	// Cohorts are in the order of their pools, and then of the log.
+	Cohorts      []Cohort  `json:"cohorts,omitempty"`
+	Rollout      *Progress `json:"rollout,omitempty"`
+	GatewayEpoch uint32    `json:"gateway_epoch"`
+	TokenEpoch   uint32    `json:"token_epoch"`
+	RootVersion  uint32    `json:"root_version"`
 }
