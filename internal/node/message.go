@@ -42,7 +42,7 @@ func (n *Node) Accept(gateway link.Stream) link.Receiver { return n.accept(gatew
 // accept is Accept for a stream whose paced chunks may go to a peer as datagrams.
 func (n *Node) accept(gateway link.Stream, to *peer) link.Receiver {
 	n.streams.Add(1)
-	return &message{reader: reader{node: n, gateway: gateway, peer: to, grid: to.grid()}}
+	return &message{reader: reader{node: n, gateway: gateway, peer: to, grid: to.grid(), pairing: to.pairing()}}
 }
 
 func (m *message) Data(b *link.Batch, p []byte, last bool) {

@@ -31,6 +31,7 @@ type peer struct {
 
 	invited atomic.Bool
 	shift   atomic.Int64 // the sum of the gateway's shifts, modulo a stride
+	pairs   atomic.Bool  // the gateway wants its next answers in pairs
 }
 
 // grid returns the instants at which the gateway wants its next answers ticked. p may be nil.
@@ -100,6 +101,10 @@ func (p *peer) takeFrame(b *link.Batch, kind byte, stream uint32, payload []byte
 	case kind == datagram.FrameShift:
 		later, err := datagram.ParseShift(payload)
 		p.shift.Store((p.shift.Load() + int64(later.Round(pace.Step))) % int64(pace.Stride))
+		return err
+	case kind == datagram.FramePairs:
+		wanted, err := datagram.ParsePairs(payload)
+		p.pairs.Store(wanted)
 		return err
 	case p.sender == nil:
 	case kind == datagram.FrameConfirm:

@@ -38,6 +38,7 @@ type reader struct {
 	offset uint32 // how many bytes have left
 	// inPieces is set once a chunk has left as a datagram. Whatever follows on the link may overtake that, so it says where it belongs.
 	inPieces bool
+	pairing  pairing
 	stall    *time.Timer // set while the stream is congested
 }
 
@@ -86,15 +87,27 @@ func (r *reader) pump(b *link.Batch, t tick) (sent bool) {
 func (r *reader) send(b *link.Batch, t tick, chunks []byte, last bool) (congested bool) {
 	piece := datagram.Piece{Offset: r.offset, Next: cmp.Or(t.untilNext, maxGap), Last: last, Data: chunks}
 	r.offset += uint32(len(chunks))
-	switch {
-	case t.untilNext > 0 && r.begun && r.peer != nil && r.peer.sendAsDatagram(link.NumberOf(r.gateway), piece, t.now):
-		r.inPieces = true
-	case r.inPieces:
-		r.peer.sendOverLink(b, link.NumberOf(r.gateway), piece)
-	default:
-		return r.gateway.Send(b, chunks, last)
+	if r.pairing.wanted && r.sendPaired(b, t, piece) || r.sendPiece(b, t, piece) {
+		return link.CountSent(b, r.gateway, len(chunks), last)
 	}
-	return link.CountSent(b, r.gateway, len(chunks), last)
+	return r.gateway.Send(b, chunks, last)
+}
+
+// sendPiece reports false if the response has had no datagram, and the piece cannot be its first.
+func (r *reader) sendPiece(b *link.Batch, t tick, piece datagram.Piece) bool {
+	if r.sendAsDatagram(t, piece) {
+		return true
+	}
+	if r.inPieces {
+		r.peer.sendOverLink(b, link.NumberOf(r.gateway), piece)
+	}
+	return r.inPieces
+}
+
+func (r *reader) sendAsDatagram(t tick, piece datagram.Piece) bool {
+	sent := t.untilNext > 0 && r.begun && r.peer != nil && r.peer.sendAsDatagram(link.NumberOf(r.gateway), piece, t.now)
+	r.inPieces = r.inPieces || sent
+	return sent
 }
 
 // drained goes on after the stream was congested.

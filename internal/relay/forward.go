@@ -129,7 +129,8 @@ func (f *forward) try(b *link.Batch, cause *problem.Error) {
 	}
 	a.forward = f
 	var refusal *problem.Error
-	a.choice, a.stream, refusal = f.gateways.open(a, f.bulk, f.small && !f.bundle, avoid)
+	// A question whose token may be spent is begun work, as a resume is.
+	a.choice, a.stream, refusal = f.gateways.open(a, f.bulk, need{resume: f.small && !f.bundle, credit: !f.small && !f.unsure, avoid: avoid})
 	if refusal != nil {
 		f.fail(b, cmp.Or(cause, refusal))
 		return

@@ -54,6 +54,7 @@ type gateway struct {
 	local bool
 	trip  trip
 	route route
+	limit atomic.Uint32                       // a hop.Limit
 	fitAt time.Time                           // when rebalance last saw it among the best
 	lanes [1 + textLanes]atomic.Pointer[lane] // the first is for bulk; nil while down
 }
@@ -73,6 +74,7 @@ type gateways struct {
 	place Place
 	spill spill
 
+	demand    demand
 	inUse     atomic.Int64  // requests that have not ended
 	turn      atomic.Uint32 // counts small requests
 	moreLanes atomic.Uint32 // text lanes in use, beyond the first
@@ -129,6 +131,7 @@ func (gs *gateways) run(ctx context.Context, g *gateway, index int, id *mtls.Ide
 	var err error
 	l.Link, err = link.Dial(dialing, g.Address(), id.ClientConfig(mtls.Peer{Role: mtls.Gateway, Name: g.Name}), link.Options{
 		Watcher: watcher,
+		Frame:   g.takeFrame,
 		Echo: func(took time.Duration) {
 			if index > 0 { // a ping may wait behind a photo
 				g.trip.observe(took, time.Now())
@@ -154,6 +157,7 @@ func (gs *gateways) run(ctx context.Context, g *gateway, index int, id *mtls.Ide
 		return
 	}
 	defer context.AfterFunc(ctx, l.Close)()
+	g.limit.Store(uint32(hop.NoLimit)) // The gateway may have restarted. If it has a limit, its first frame says so.
 	slot.Store(l)
 	// A lane that the watcher closed keeps its place until the next is up, and so speaks for idle ones that have yet to notice.
 	if err := l.Run(); !errors.Is(err, net.ErrClosed) {

@@ -81,6 +81,8 @@ type need struct {
 	maxBacklog int
 	// resume says that the request has the size of a resume or a cancel.
 	resume bool
+	// credit says that it may be a new question.
+	credit bool
 	avoid  *gateway
 }
 
@@ -97,12 +99,16 @@ func (gs *gateways) pick(n need) (choice, *problem.Error) {
 		return choice{}, refusal
 	}
 	part := rand.N(parts)
+	picked := homes[gs.place.home(part, len(homes))]
 	if away := gs.spill.away[part].Load(); away != nil {
 		if i := slices.IndexFunc(fit, func(c choice) bool { return c.gateway == away }); i >= 0 {
-			return fit[i], nil
+			picked = fit[i]
 		}
 	}
-	return homes[gs.place.home(part, len(homes))], nil
+	if n.credit {
+		return withCredit(picked, fit)
+	}
+	return picked, nil
 }
 
 // survey appends to all the gateways that stand best, which are the fit ones. Those of the relay's
@@ -143,20 +149,26 @@ func (gs *gateways) survey(all, local []choice, n need) (fit, homes []choice, _ 
 // enoughLocal reports whether so many fit gateways of the relay's own zone are enough to be the homes.
 func (gs *gateways) enoughLocal(n int) bool { return n > 0 && 2*n >= gs.local }
 
-// open starts a stream to a gateway other than avoid.
-func (gs *gateways) open(r link.Receiver, bulk, resume bool, avoid *gateway) (choice, link.Stream, *problem.Error) {
-	index, maxBacklog := 0, maxBulkBacklog
-	if !bulk {
-		index, maxBacklog = 1+int(gs.turn.Add(1)%(1+gs.moreLanes.Load())), maxTextBacklog
+// open starts a stream to a gateway that meets n, whose lane and backlog it sets itself.
+func (gs *gateways) open(r link.Receiver, bulk bool, n need) (choice, link.Stream, *problem.Error) {
+	index := 0
+	if n.maxBacklog = maxBulkBacklog; !bulk {
+		index, n.maxBacklog = 1+int(gs.turn.Add(1)%(1+gs.moreLanes.Load())), maxTextBacklog
 	}
 	// Another lane will do while this one is being dialled again.
 	for i := range 1 + textLanes {
-		c, refusal := gs.pick(need{lane: (index + i) % (1 + textLanes), maxBacklog: maxBacklog, resume: resume, avoid: avoid})
-		if refusal == errOverloaded {
+		n.lane = (index + i) % (1 + textLanes)
+		switch c, refusal := gs.pick(n); refusal {
+		case errNoCredit:
+			gs.demand.refused.Add(1)
 			return choice{}, nil, refusal
-		}
-		if refusal == nil {
+		case errOverloaded:
+			return choice{}, nil, refusal
+		case nil:
 			if s := c.lane.Open(r); s != nil {
+				if n.credit {
+					gs.demand.taken.Add(1)
+				}
 				return c, s, nil
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/server/datagram"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/polled"
+	"larchmere.example/blindlot/internal/server/pace"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -126,13 +127,20 @@ func (d *datagrams) collect() {
 			l.SendFrame(nil, datagram.FrameConfirm, 0, nil)
 			return
 		}
+		var before uint32 // the stream of the last entry
+		var gap tick
 		for stream, piece, ok := entries.Next(); ok; stream, piece, ok = entries.Next() {
 			l.taken++
+			var later tick
+			if stream == before && !piece.Last { // The second of a pair counts as having come a pace after the first.
+				later = gap
+			}
+			before, gap = stream, ticks(piece.Next.Truncate(pace.Step))
 			d.mu.Lock()
 			to, open := d.answers[streamName{id, stream}]
 			d.mu.Unlock()
 			if open && !to.loop.in.crowded() {
-				to.loop.postPiece(to.stream, gotDatagram, piece, departure{to.loop.clock.nextGrid(0), true})
+				to.loop.postPiece(to.stream, gotDatagram, piece, departure{to.loop.clock.nextGrid(0) + later, true})
 			}
 		}
 	})

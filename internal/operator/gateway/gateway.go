@@ -59,6 +59,7 @@ func (c Config) Validate() error {
 type gateway struct {
 	*router
 	relays link.Group
+	limits limits
 
 	draining atomic.Bool
 	load     atomic.Uint32 // a hop.Load
@@ -148,11 +149,14 @@ func (g *gateway) serve(ctx context.Context, addr string, id *mtls.Identity, h h
 	watcher := link.Watch(linked, relayPatience)
 	defer context.AfterFunc(ctx, func() { g.draining.Store(true) })()
 	err := serve.Links(ctx, addr, id.ServerConfig(), h, func(c *tls.Conn) {
-		if mtls.PeerOf(c.ConnectionState()).Role != mtls.Relay {
+		peer := mtls.PeerOf(c.ConnectionState())
+		if peer.Role != mtls.Relay {
 			c.Close()
 			return
 		}
-		g.relays.Run(link.New(c, link.Options{Accept: g.acceptor(), Watcher: watcher}))
+		l := link.New(c, link.Options{Accept: g.acceptor(), Watcher: watcher})
+		defer g.limits.join(peer.Name, l)()
+		g.relays.Run(l)
 	})
 	link.Drain(serve.DrainTime, &g.underWay)
 	return err
@@ -169,7 +173,13 @@ const behindAfter = 3 * time.Second
 
 // announce ends a tick, and tells the relays of any change in the gateway's state.
 func (g *gateway) announce(r admit.Reading) {
-	g.load.Store(uint32(hop.LoadOf(max(r.Load(), g.window.step(g.networkLoad(), g.underWay.Load())))))
+	queue, load := g.networkLoad(), r.Load()
+	g.pairs.step(queue, r.Busy)
+	g.limits.divide(g.window.step(queue, g.underWay.Load()))
+	if queue >= 1 { // The limits hold a shorter one, and each change of the load costs a packet on every link.
+		load = max(load, queue)
+	}
+	g.load.Store(uint32(hop.LoadOf(load)))
 	g.seats.judgePools(g.ledger.Full())
 	g.relays.SampleBacklog()
 	g.relays.Announce()

@@ -13,6 +13,7 @@ type nodeLink struct {
 	*link.Link
 	distance  distance
 	alignment alignment
+	pairs     pairsOrder
 	// formers is what the node last said of its seat's former nodes. It is never nil.
 	formers atomic.Pointer[nodestate.Formers]
 	// invited is set before the link's first stream is opened, if the node may send datagrams.

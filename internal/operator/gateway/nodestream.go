@@ -59,6 +59,7 @@ func (q *request) openStream(n *node) (*nodeStream, error) {
 	q.out.source = s
 	if s.link.invited.Load() {
 		s.loop.seats.datagrams.expect(s)
+		s.link.askForPairs(s.loop.b, s.loop.pairs.draw())
 	}
 	return s, nil
 }

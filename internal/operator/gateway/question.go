@@ -159,7 +159,7 @@ func (k *question) pay(q *request, n *node, header envelope.Header, key tokenKey
 		return nodestate.ErrBusy
 	case !q.whole && n.link.Backlog() > busyNodeBacklog:
 		return errBacklog
-	case l.seats.sheds() || !l.window.admits(l.underWay.Load()):
+	case l.seats.sheds():
 		return errLagging
 	case key.homes.For(tok.Nonce) != l.keys.home:
 		return errOtherHome

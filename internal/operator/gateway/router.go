@@ -30,6 +30,7 @@ type router struct {
 	uploads  uploadMeter
 	underWay atomic.Int64
 	window   window
+	pairs    pairShare
 
 	outcomes                            outcome.Counts
 	answered, bundles, parts, abandoned prometheus.Counter
@@ -56,6 +57,8 @@ func newRouter(keys *keys, seats *seats, ledger *ledger.Client, env serve.Env) (
 	env.Gauge("blindlot_gateway_requests_open", "Requests under way.", func() float64 { return float64(r.underWay.Load()) })
 	env.Gauge("blindlot_gateway_unpaid_bytes", "Memory held by large requests whose tokens have not been accepted.", r.room.size)
 	env.Gauge("blindlot_gateway_requests_unanswered", "Requests without a token that wait for a node's first word.", seats.unanswered)
+	env.Gauge("blindlot_gateway_paired_ratio", "Share of new answers whose chunks come two to a datagram, because the gateway is nearly full.", r.pairs.value)
+	env.Gauge("blindlot_gateway_requests_allowed", "Open requests that relays may have together, or 0 if there is no limit.", func() float64 { return float64(r.window.places.Load()) })
 	return r, nil
 }
 

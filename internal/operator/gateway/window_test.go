@@ -2,34 +2,37 @@ package gateway
 
 import "testing"
 
-// play gives a window so many ticks with one queue and count of open requests, and a question in each. It returns the last load.
-func (w *window) play(ticks int, queue float64, open int64) (load float64) {
+// play gives a window so many ticks with one queue, while relays want so many open requests. It returns the last places.
+func (w *window) play(ticks int, queue float64, wanted int64) (places int64) {
 	for range ticks {
-		w.admits(open)
-		load = w.step(queue, open)
+		open := wanted
+		if places = w.places.Load(); places > 0 {
+			open = min(open, places)
+		}
+		places = w.step(queue, open)
 	}
-	return load
+	return places
 }
 
 func TestAWindowClosesBehindAQueueAndEndsWithIt(t *testing.T) {
 	var w window
-	if w.play(100, onset/2, 1000); !w.admits(1e6) || w.queuedLately() {
+	if w.play(100, onset/2, 1000) != 0 || w.queuedLately() {
 		t.Fatal("a short queue closed the window")
 	}
-	if load := w.play(5, onset, 1000); w.admits(1000) || !w.admits(700) || load <= 1 || !w.queuedLately() {
-		t.Fatalf("behind a queue it has %d places, and a load of %v", w.places.Load(), load)
+	if places := w.play(5, onset, 1000); places >= 1000 || places < 700 || !w.queuedLately() {
+		t.Fatalf("behind a queue it has %d places", places)
 	}
-	if w.play(3*calmTicks, 0, 5000); !w.admits(5000) {
-		t.Errorf("with the queue gone and five times the demand, it has only %d places", w.places.Load())
+	if places := w.play(3*calmTicks, 0, 5000); places != 0 && places < 5000 {
+		t.Errorf("with the queue gone and five times the demand, it has only %d places", places)
 	}
-	if load := w.play(lateTicks, 0, 5000); w.places.Load() != 0 || load != 0 || w.queuedLately() {
-		t.Errorf("long after the queue it has %d places, and a load of %v", w.places.Load(), load)
+	if places := w.play(lateTicks, 0, 5000); places != 0 || w.queuedLately() {
+		t.Errorf("long after the queue it has %d places", places)
 	}
 }
 
 func TestAQueueThatFewAnswersDoNotCureRefusesNoLightLoad(t *testing.T) {
 	var w window
-	if w.play(10_000, 5, 10); !w.admits(leastWindow) {
-		t.Errorf("it has %d places", w.places.Load())
+	if places := w.play(10_000, 5, 10); places < leastWindow {
+		t.Errorf("it has %d places", places)
 	}
 }

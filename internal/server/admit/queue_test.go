@@ -87,3 +87,19 @@ func TestBurstsAndStallsAreNotOverload(t *testing.T) {
 		}
 	})
 }
+
+func TestAGateAdmitsAtItsCeilingAndForgetsIt(t *testing.T) {
+	simulateSigner(t, 1000, func(t *testing.T, s *signer) {
+		ceiling := 300.0
+		s.Ceiling = func() float64 { return ceiling }
+		s.play(0.6, time.Second)
+		if o := s.play(0.6, 10*time.Second); o.busy < 0.28 || o.busy > 0.32 {
+			t.Errorf("under a ceiling of 0.3 of its capacity: %+v", o)
+		}
+		ceiling = 0
+		s.play(0.6, 2*time.Second)
+		if o := s.play(0.6, 5*time.Second); o.refused > 0 {
+			t.Errorf("two seconds after the ceiling's end: %+v", o)
+		}
+	})
+}

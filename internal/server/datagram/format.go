@@ -28,6 +28,8 @@ const (
 	FrameConfirm = 8
 	// FrameShift goes to the node, and says how much later than so far it should tick the streams that follow. It has no stream.
 	FrameShift = 9
+	// FramePairs goes to the node, and says whether the streams that follow should send two ticks' pieces in each datagram. It has no stream.
+	FramePairs = 11
 )
 
 const (
@@ -35,6 +37,8 @@ const (
 	MaxSize = 1232
 	// PieceOverhead is what Piece.Append adds to the data.
 	PieceOverhead = 5
+	// MaxPaired is the most data in each of two pieces that share a datagram.
+	MaxPaired = maxEntries/2 - entryOverhead
 	// Keep is how long a node can send a piece again. A gateway must not use a stream's number again sooner.
 	Keep = 4 * time.Second
 
@@ -128,6 +132,22 @@ func ParseShift(p []byte) (later time.Duration, err error) {
 		return 0, errMalformed
 	}
 	return time.Duration(p[0]) * time.Millisecond, nil
+}
+
+// AppendPairs appends the payload of a FramePairs.
+func AppendPairs(dst []byte, wanted bool) []byte {
+	if wanted {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
+
+// ParsePairs decodes the payload of a FramePairs.
+func ParsePairs(p []byte) (wanted bool, err error) {
+	if len(p) != 1 || p[0] > 1 {
+		return false, errMalformed
+	}
+	return p[0] == 1, nil
 }
 
 // Entries are the content of a datagram: pieces, each with its stream's number.

@@ -70,6 +70,13 @@ func (s *Sender) Add(stream uint32, p Piece, now time.Duration) bool {
 	return true
 }
 
+// MakeRoom flushes, unless the next two pieces, with so much data together, can share a datagram with those that are queued.
+func (s *Sender) MakeRoom(data int) {
+	if len(s.entries)+2*entryOverhead+data > maxEntries {
+		s.Flush()
+	}
+}
+
 // Flush sends the queued pieces.
 func (s *Sender) Flush() {
 	if len(s.entries) == 0 {

@@ -22,6 +22,20 @@ func (l *Link) SendFrame(b *Batch, kind byte, stream uint32, p []byte) {
 	l.release(b)
 }
 
+// SendFrameLater is SendFrame for a frame that is worth no packet of its own. It has no stream, and leaves with the link's next write.
+func (l *Link) SendFrameLater(kind byte, p []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.put(kind, 0, p)
+}
+
+// Streams returns the number of open streams.
+func (l *Link) Streams() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.streams)
+}
+
 // Export derives a secret that only the link's two ends know, as RFC 8446's exporter does.
 func (l *Link) Export(label string, context []byte, length int) ([]byte, error) {
 	state := l.conn.ConnectionState()

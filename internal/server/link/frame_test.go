@@ -6,13 +6,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// Streams returns how many streams are open.
-func (l *Link) Streams() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.streams)
-}
-
 type counter struct{ bytes *int }
 
 func (c counter) Data(_ *Batch, p []byte, _ bool) { *c.bytes += len(p) }

@@ -21,17 +21,27 @@ import (
 )
 
 // askSteadily asks seats at random, 40 times a second for that long.
-func (w *bed) askSteadily(length time.Duration) (calls []*call) {
-	const gap = 25 * time.Millisecond
+func (w *bed) askSteadily(length time.Duration) []*call {
+	return w.askWhen(length, func() bool { return true })
+}
+
+const askGap = 25 * time.Millisecond
+
+// askWhen is askSteadily for a relay that leaves out the questions which it may not send.
+func (w *bed) askWhen(length time.Duration, may func() bool) (calls []*call) {
 	draws, verified := rand.New(rand.NewPCG(1, 2)), w.Verified(time.Now())
 	w.hasty = true
-	for range length / gap {
+	for range length / askGap {
 		number, now := attest.Seat(draws.IntN(len(w.Nodes()))), time.Now()
+		if !may() {
+			time.Sleep(askGap)
+			continue
+		}
 		q, request := seal.NewQuestion(number), seal.Request{Head: &bhttp.Request{Method: "POST", Path: "/v1/ask"}, Body: []byte("q")}
 		must(q.Seal(must(verified.Admit(number, w.Node(number).Bundle(), now)), world.Mint(), request, now))
 		m := q.Ask(false)
 		calls = append(calls, w.post(m.Bytes(), m))
-		time.Sleep(gap)
+		time.Sleep(askGap)
 	}
 	return calls
 }
@@ -221,38 +231,5 @@ func TestKnownIssueARouteOfOver600msIsTakenForAQueue(t *testing.T) {
 		}
 		overloaded := func(c *call) bool { return errors.Is(c.refusal(), problem.Overloaded) }
 		known.Issue(w.t, slices.ContainsFunc(w.askSteadily(6*time.Second), overloaded), "an idle gateway said that it is overloaded")
-	})
-}
-
-// Behind a queue of 200 ms, real kernels send every packet twice. No relay refuses anything here, as for questions that were prepared.
-func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) {
-	new(bed).play(t, world.Config{Seats: 40, Node: `{"slots": 100}`}, func(w *bed) {
-		w.engine = repeats(40)
-		var packets atomic.Int64
-		w.Net.Watch(func(p simnet.Packet) {
-			if p.From == w.gateway.Name || p.To == w.gateway.Name {
-				packets.Add(1)
-			}
-		})
-		time.Sleep(8 * time.Second) // The gateway times the way to each node.
-		w.askSteadily(5 * time.Second)
-		packets.Store(0)
-		w.askSteadily(time.Second)
-		w.Net.LimitPackets(w.gateway.Name, int(packets.Load())*85/100)
-		w.askSteadily(5 * time.Second)
-
-		var calls []*call
-		var lags []float64
-		for range 40 {
-			calls = append(calls, w.askSteadily(200*time.Millisecond)...)
-			lags = append(lags, w.gateway.Gauge("blindlot_gateway_lag_seconds"))
-		}
-		time.Sleep(6 * time.Second)
-		asked := len(calls)
-		answered := len(slices.DeleteFunc(calls, func(c *call) bool { return c.refusal() != nil }))
-		slices.Sort(lags)
-		if t.Log(lags[len(lags)/2], answered, asked); lags[len(lags)/2] >= 0.2 || answered < asked/3 {
-			t.Errorf("the median lag was %v s, and %d of %d questions were answered", lags[len(lags)/2], answered, asked)
-		}
 	})
 }

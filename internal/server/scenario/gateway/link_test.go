@@ -29,6 +29,8 @@ const (
 	pingFrame
 	pongFrame
 	noticeFrame
+
+	limitFrame frameKind = 12
 )
 
 // A frame is one that has come for a stream.
@@ -44,6 +46,7 @@ func (f frame) ends() bool { return f.last || f.kind == resetFrame }
 type rawLink struct {
 	conn   *tls.Conn
 	notice atomic.Pointer[[]byte] // the latest
+	limit  atomic.Uint32          // likewise
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -93,6 +96,8 @@ func (l *rawLink) read() {
 			l.write(pongFrame, 0, 0, nil)
 		case noticeFrame:
 			l.notice.Store(&f.payload)
+		case limitFrame:
+			l.limit.Store(binary.BigEndian.Uint32(f.payload))
 		case dataFrame, creditFrame, resetFrame:
 			l.deliver(binary.BigEndian.Uint32(head[4:]), f)
 		default:
@@ -121,6 +126,14 @@ func (l *rawLink) deliver(id uint32, f frame) {
 	if s != nil {
 		s.receive(f)
 	}
+}
+
+// hasCredit reports whether the gateway's limit allows another question.
+func (l *rawLink) hasCredit() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	limit := int(l.limit.Load())
+	return limit == 0 || len(l.streams) < limit
 }
 
 // open starts a stream, whose frames go to receive in the order in which the link brought them.

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/testkit/simnet"
+	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/wire/timing"
+)
+
+// Behind a queue of 200 ms, real kernels send every packet twice. The relay's admission refuses nothing here, as for questions that were prepared.
+func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		node          string
+		leastAnswered int // in 100
+	}{
+		"with pairs":      {`{"slots": 100}`, 66},
+		"on credit alone": {`{"slots": 100, "pace": "151ms"}`, 50}, // No node sends such a pace in pairs.
+	} {
+		t.Run(name, func(t *testing.T) {
+			new(bed).play(t, world.Config{Seats: 40, Node: c.node}, func(w *bed) {
+				w.engine = repeats(40)
+				var packets atomic.Int64
+				w.Net.Watch(func(p simnet.Packet) {
+					if p.From == w.gateway.Name || p.To == w.gateway.Name {
+						packets.Add(1)
+					}
+				})
+				time.Sleep(8 * time.Second) // The gateway times the way to each node.
+				w.askSteadily(5 * time.Second)
+				packets.Store(0)
+				w.askSteadily(time.Second)
+				w.Net.LimitPackets(w.gateway.Name, int(packets.Load())*85/100)
+				w.askWhen(5*time.Second, w.relay.hasCredit)
+
+				const looks, between = 40, 200 * time.Millisecond
+				var calls []*call
+				var lags []float64
+				for range looks {
+					calls = append(calls, w.askWhen(between, w.relay.hasCredit)...)
+					lags = append(lags, w.gateway.Gauge("blindlot_gateway_lag_seconds"))
+				}
+				time.Sleep(6 * time.Second)
+				asked, sent := int(looks*between/askGap), len(calls)
+				answered := len(slices.DeleteFunc(calls, func(c *call) bool { return c.refusal() != nil }))
+				slices.Sort(lags)
+				if t.Log(lags[len(lags)/2], answered, asked); lags[len(lags)/2] >= 0.2 || answered < asked*c.leastAnswered/100 {
+					t.Errorf("the median lag was %v s, and %d of %d questions were answered", lags[len(lags)/2], answered, asked)
+				}
+				if answered < sent {
+					t.Errorf("the gateway refused %d questions that had credit", sent-answered)
+				}
+				if limit := w.relay.limit.Load(); limit != 0 {
+					t.Errorf("with nothing open, the relay still has a limit of %d", limit)
+				}
+			})
+		})
+	}
+}
+
+func TestPairsHalveTheDatagramsAndKeepThePace(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 4, Node: `{"slots": 100}`}, func(w *bed) {
+		const pace = 150 * time.Millisecond
+		w.engine = repeats(30)
+		time.Sleep(8 * time.Second)
+		w.askSteadily(time.Second) // The nodes' probes are confirmed.
+		time.Sleep(5 * time.Second)
+		datagrams, _ := w.countPackets()
+		one := func() (sent int64, took time.Duration, gaps []time.Duration) {
+			resends := w.gateway.Gauge("blindlot_gateway_resends_total")
+			datagrams.Store(0)
+			c := w.askSteadily(askGap)[0]
+			time.Sleep(4 * time.Second)
+			chunks, times := c.opened(), c.arrivals()
+			if !chunks[len(chunks)-1].Last || w.gateway.Gauge("blindlot_gateway_resends_total") > resends {
+				t.Fatal("the answer did not end, or the gateway asked for some of it again")
+			}
+			for i := 2; i < len(times)-1; i++ {
+				gaps = append(gaps, times[i].Sub(times[i-1]))
+			}
+			return datagrams.Load(), times[len(times)-1].Sub(c.sentAt), gaps
+		}
+		single, usual, _ := one()
+
+		w.Net.LimitPackets(w.gateway.Name, 300)
+		w.askSteadily(time.Second)
+		w.Net.LimitPackets(w.gateway.Name, 1e6)
+		time.Sleep(6 * time.Second)
+		paired, took, gaps := one()
+		for tries := 0; paired >= single-1 && tries < 4; tries++ { // The share of pairs has begun to fall.
+			paired, took, gaps = one()
+		}
+		if paired > single/2+2 || took > usual+pace {
+			t.Errorf("in pairs, an answer took %d datagrams and %v. Singly it took %d and %v", paired, took, single, usual)
+		}
+		if gaps[0] > timing.NodeHeartbeat || slices.ContainsFunc(gaps[1:], func(gap time.Duration) bool { return gap != pace }) {
+			t.Errorf("the relay got its chunks at gaps of %v", gaps)
+		}
+
+		time.Sleep(time.Minute)
+		if sent, _, _ := one(); sent < single-1 {
+			t.Errorf("a minute after the queue, an answer took %d datagrams, and %d before it", sent, single)
+		}
+	})
+}
