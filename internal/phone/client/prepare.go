@@ -13,46 +13,42 @@ import (
 
 // Prepare gets ready for a question, so that one asked in the next 20 seconds takes a single round trip.
 // It returns at once and reports nothing. Cancelling ctx has no effect.
-func (c *Client) Prepare(ctx context.Context) { c.prepare(ctx, new(Question)) }
+func (c *Client) Prepare(ctx context.Context) { c.PrepareDraft(ctx, Question{}) }
 
 // PrepareDraft is Prepare for a question that is partly written. It also uploads the draft's photo, under a key
 // that leaves the device only if a question that holds the same photo is then sealed to the same seat.
 // A draft with no Body only names the model.
 func (c *Client) PrepareDraft(ctx context.Context, draft Question) {
 	draft.Body = bytes.Clone(draft.Body)
-	c.prepare(ctx, &draft)
-}
-
-func (c *Client) prepare(ctx context.Context, draft *Question) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
 	case c.closed || askDevice(c, func(call.Time) bool { return c.device.Asking() }):
 	case c.stopPreparing != nil && draft.Body != nil:
-		c.nextDraft = draft
+		c.nextDraft = &draft
 	case c.stopPreparing == nil:
 		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		c.stopPreparing = cancel
 		c.background.Go(func() {
 			defer cancel()
-			for more := true; more; draft, more = c.takeNextDraft() {
-				c.prepareOnce(ctx, draft)
+			for next := &draft; next != nil; next = c.takeNextDraft() {
+				c.prepareOnce(ctx, next)
 			}
 		})
 	}
 }
 
 // takeNextDraft returns the draft that came during a preparation. If there is none, the preparing is over.
-func (c *Client) takeNextDraft() (*Question, bool) {
+func (c *Client) takeNextDraft() *Question {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	draft := c.nextDraft
 	c.nextDraft = nil
 	if draft == nil || c.closed {
 		c.stopPreparing = nil
-		return nil, false
+		return nil
 	}
-	return draft, true
+	return draft
 }
 
 // prepareOnce readies a draw for a new question, and the seat of the newest chat for its next turn.

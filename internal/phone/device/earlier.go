@@ -2,12 +2,8 @@ package device
 
 import (
 	"slices"
-	"time"
-
-	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/phone/draw"
-	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 // This file reads the states of versions 1 to 7. There one tie held a chat together with its unanswered requests,
@@ -26,33 +22,24 @@ type earlierRequest struct {
 
 // An earlier is a state that is being read. Each of its methods reads one stretch of the record.
 type earlier struct {
+	*coder
 	*State
-	in   *cryptobyte.String
 	ties []earlierTie
 }
 
-func readEarlier(in *cryptobyte.String, s *State, stored byte) (ok bool) {
-	e := &earlier{State: s, in: in}
-	switch stored {
-	case 1:
-		ok = e.version1()
-	case 2:
-		ok = e.version2()
-	case 3: // The byte counted the failures that servers blamed on their load.
-		ok = e.version2() && in.ReadUint64(&s.Stamp) && in.Skip(1) && e.waits() && e.eachTie(readTie3)
-	case 4:
-		ok = e.version2() && e.waits() && e.eachTie(readTie3) && e.excess() && e.eachTie(skipTie4)
-	default:
-		ok = e.version2() && (stored < 7 || in.ReadUint32(&s.Wallet.Batches)) && (stored < 6 || e.eachTie(readTie6)) &&
-			e.waits() && e.excess() && e.eachTie(readTie5) && e.pools()
+func (e *earlier) read() {
+	if e.version == 1 {
+		e.version1()
+	} else {
+		e.version2()
+		e.additions()
 	}
 	for _, tie := range e.ties {
 		e.migrate(tie)
 	}
-	if d := &s.Draws; len(d.Others) == 0 {
+	if d := &e.Draws; len(d.Others) == 0 {
 		d.Debt = uint16(draw.MaxBudget - d.Funds()) // It was counted only once a second pool was in use.
 	}
-	return ok
 }
 
 // migrate adds the ties that take an earlier one's place: one for its chat if that is named, and one for each request.
@@ -76,116 +63,139 @@ func (e *earlier) migrate(old earlierTie) {
 	}
 }
 
-func (e *earlier) eachTie(read func(*cryptobyte.String, *earlierTie) bool) bool {
+func (e *earlier) eachTie(read func(*earlierTie)) {
 	for i := range e.ties {
-		if !read(e.in, &e.ties[i]) {
-			return false
-		}
+		read(&e.ties[i])
 	}
-	return true
 }
 
-// version1 reads the first release's record. That knew no chats and no seat's release,
-// and held only tokens of keys that had been in force.
-func (e *earlier) version1() bool {
-	in, d := e.in, &e.Draws
-	var budget uint8
-	ok := in.CopyBytes(d.Key[:]) && readTrust(in, &e.Trust) && in.ReadUint8(&budget) && budget <= draw.MaxBudget &&
-		readTime(in, &d.Clock) && readAlarm(in, &d.Alarm) && readHeld(in, &d.Held, readPick1) &&
-		readList(in, &e.ties, readTie1) && in.ReadUint16(&e.Wallet.Used) && readList(in, &e.Wallet.Tokens, readToken1)
-	d.Budget = int(budget)
-	for i := range e.ties {
-		e.ties[i].Drawn, e.ties[i].Used = d.Clock, d.Clock
-	}
-	return ok
+func (e *earlier) skip(size int) { e.need(e.in.Skip(size)) }
+
+// version1 reads the first release's record. That knew no chats, so each tie has one request.
+// If that was in flight, it failed when the app was updated.
+func (e *earlier) version1() {
+	d := &e.Draws
+	e.fixed(d.Key[:])
+	e.trust(&e.Trust)
+	number(e.coder, 1, &d.Budget)
+	e.need(d.Budget <= draw.MaxBudget)
+	e.time(&d.Clock)
+	e.alarm(&d.Alarm)
+	e.held(&d.PoolState)
+	list(e.coder, &e.ties, func(t *earlierTie) {
+		t.Drawn, t.Used, t.requests = d.Clock, d.Clock, []earlierRequest{{Tie: draw.Tie{Failed: true}}}
+		r := &t.requests[0]
+		e.fixed(r.Key[:])
+		e.pick(&t.Pick)
+		e.time(&r.Expiry)
+		e.flags(new(bool))
+		e.flags(&r.Counted)
+	})
+	e.tokens(&e.Wallet)
 }
 
-func readPick1(in *cryptobyte.String, p *draw.Pick) bool {
-	return in.ReadUint32(&p.Seat) && in.ReadUint32(&p.Live)
-}
-
-// readTie1 reads a tie of one request. If that was in flight, it failed when the app was updated.
-func readTie1(in *cryptobyte.String, t *earlierTie) bool {
-	t.requests = []earlierRequest{{Tie: draw.Tie{Failed: true}}}
-	r := &t.requests[0]
-	return in.CopyBytes(r.Key[:]) && readPick1(in, &t.Pick) && readTime(in, &r.Expiry) && readFlags(in, new(bool)) && readFlags(in, &r.Counted)
-}
-
-func readToken1(in *cryptobyte.String, t *Token) bool {
-	return in.ReadUint32(&t.Epoch) && codec.ReadBlob(in, &t.Bytes)
-}
-
-// version2 reads the fields with which every record up to version 7 begins.
-func (e *earlier) version2() bool {
-	in, d := e.in, &e.Draws
-	return readTrust(in, &e.Trust) && readTime(in, &e.Trust.Fetched) && readTime(in, &e.Overloaded) &&
-		readBudget(in, d) && readAlarm(in, &d.Alarm) && readHeld(in, &d.Held, readPick) &&
-		in.ReadUint64((*uint64)(&d.LastTie)) && readList(in, &e.ties, readTie2) && readTokens(in, &e.Wallet)
-}
-
-func readTie2(in *cryptobyte.String, t *earlierTie) bool {
-	return in.ReadUint64((*uint64)(&t.ID)) && readPick(in, &t.Pick) &&
-		readTime(in, &t.Drawn) && readTime(in, &t.Used) && readTime(in, &t.BarredSince) && readList(in, &t.marks, readMark) &&
-		readList(in, &t.requests, func(in *cryptobyte.String, r *earlierRequest) bool {
-			return in.CopyBytes(r.Key[:]) && readTime(in, &r.Started) && readTime(in, &r.Expiry) && readFlags(in, &r.Failed) && readFlags(in, &r.Counted)
+// version2 reads the fields with which every record from version 2 to 7 begins.
+func (e *earlier) version2() {
+	e.opening(e.State)
+	e.alarm(&e.Draws.Alarm)
+	e.held(&e.Draws.PoolState)
+	number(e.coder, 8, &e.Draws.LastTie)
+	list(e.coder, &e.ties, func(t *earlierTie) {
+		number(e.coder, 8, &t.ID)
+		e.pick(&t.Pick)
+		e.times(&t.Drawn, &t.Used, &t.BarredSince)
+		list(e.coder, &t.marks, e.mark)
+		list(e.coder, &t.requests, func(r *earlierRequest) {
+			e.fixed(r.Key[:])
+			e.times(&r.Started, &r.Expiry)
+			e.flags(&r.Failed)
+			e.flags(&r.Counted)
 		})
-}
-
-// waits reads the waits, and skips the marks of greetings that follow them.
-func (e *earlier) waits() bool {
-	return readList(e.in, &e.Draws.Waits, readTime) && readList(e.in, new([]draw.Mark), readMark)
-}
-
-func (e *earlier) excess() bool {
-	return e.in.ReadUint64(&e.Stamp) && readExcess(e.in, &e.Draws.PoolState)
+	})
+	e.tokens(&e.Wallet)
 }
 
 const markSize = len(draw.Mark{})
 
-// readTie3 skips two marks of the chat's words, and of each request a mark, and a count and a time of its failures.
-func readTie3(in *cryptobyte.String, t *earlierTie) bool {
-	ok := in.ReadUint8(&t.Moves) && readFlags(in, &t.Continued) && in.Skip(2*markSize)
-	for i := range t.requests {
-		r := &t.requests[i]
-		ok = ok && readFlags(in, &r.settled) && in.Skip(markSize+1) && readTime(in, new(time.Time))
+func (e *earlier) mark(m *draw.Mark) { e.fixed(m[:]) }
+
+// additions reads what versions 3 to 7 have after that.
+func (e *earlier) additions() {
+	switch e.version {
+	case 2:
+		return
+	case 3:
+		number(e.coder, 8, &e.Stamp)
+		e.skip(1) // It counted the failures that servers blamed on their load.
+	case 7:
+		number(e.coder, 4, &e.Wallet.Batches)
 	}
-	return ok
+	if e.version >= 6 {
+		e.eachTie(func(t *earlierTie) { e.time(&t.FailingSince) })
+	}
+	list(e.coder, &e.Draws.Waits, e.time)
+	list(e.coder, new([]draw.Mark), e.mark) // of greetings
+	if e.version <= 4 {
+		e.eachTie(e.tie3)
+	}
+	if e.version >= 4 {
+		number(e.coder, 8, &e.Stamp)
+		e.excess(&e.Draws.PoolState)
+	}
+	if e.version == 4 { // It has one more mark of each tie, and a flag of each request.
+		e.eachTie(func(t *earlierTie) { e.skip(markSize + len(t.requests)) })
+	} else if e.version > 4 {
+		e.eachTie(e.tie5)
+		e.pools()
+	}
 }
 
-// skipTie4 skips one more mark, and a flag of each request.
-func skipTie4(in *cryptobyte.String, t *earlierTie) bool { return in.Skip(markSize + len(t.requests)) }
-
-// readTie5 skips the IDs of two groups of ties, the marks of words, and the flags that served only unnamed chats.
-func readTie5(in *cryptobyte.String, t *earlierTie) bool {
-	var unused bool
-	ok := in.CopyBytes(t.Key[:]) && in.Skip(2*8) && in.ReadUint8(&t.Moves) &&
-		readSender(in, &t.Sender, &t.Continued, &t.Displaced, &unused) && in.Skip(3*markSize)
+// tie3 skips two marks of the chat's words, and of each request a mark, and a count and a time of its failures.
+func (e *earlier) tie3(t *earlierTie) {
+	number(e.coder, 1, &t.Moves)
+	e.flags(&t.Continued)
+	e.skip(2 * markSize)
 	for i := range t.requests {
-		r := &t.requests[i]
-		ok = ok && in.Skip(markSize) && readSender(in, &r.Sender, &r.settled, &unused, &unused, &unused)
+		e.flags(&t.requests[i].settled)
+		e.skip(markSize + 1 + 8)
 	}
-	return ok
 }
 
-// readSender reads some flags and one more, which says that a sender follows.
-func readSender(in *cryptobyte.String, sender *draw.Mark, flags ...*bool) bool {
+// tie5 skips the IDs of two groups of ties, the marks of words, and the flags that served only unnamed chats.
+func (e *earlier) tie5(t *earlierTie) {
+	e.fixed(t.Key[:])
+	e.skip(2 * 8)
+	number(e.coder, 1, &t.Moves)
+	e.sender(&t.Sender, &t.Continued, &t.Displaced, new(bool))
+	e.skip(3 * markSize)
+	for i := range t.requests {
+		e.skip(markSize)
+		e.sender(&t.requests[i].Sender, &t.requests[i].settled, new(bool), new(bool), new(bool))
+	}
+}
+
+// sender reads some flags and one more, which says that a sender follows.
+func (e *earlier) sender(sender *draw.Mark, flags ...*bool) {
 	var known bool
-	return readFlags(in, append(flags, &known)...) && (!known || readMark(in, sender))
+	if e.flags(append(flags, &known)...); known {
+		e.mark(sender)
+	}
 }
-
-func readTie6(in *cryptobyte.String, t *earlierTie) bool { return readTime(in, &t.FailingSince) }
 
 // pools reads the end of a record: the other pools with each tie's, then the lost regions, then each pool's debt.
 // The record stops before any of those three from which on it has nothing to say.
-func (e *earlier) pools() bool {
-	in, d := e.in, &e.Draws
+func (e *earlier) pools() {
 	var ids []draw.PoolID
-	ok := in.Empty() || readList(in, &ids, func(in *cryptobyte.String, id *draw.PoolID) bool { return readPool(in, d, id) }) &&
-		e.eachTie(func(in *cryptobyte.String, t *earlierTie) bool { return in.ReadUint64((*uint64)(&t.Pool)) })
-	ok = ok && (in.Empty() || readList(in, &e.Lost, readLoss))
-	hasDebts := !in.Empty()
-	for _, id := range append(slices.Clip(ids), 0) {
-		ok = ok && (!hasDebts || in.ReadUint16(&d.In(id).Debt))
+	if !e.in.Empty() {
+		list(e.coder, &ids, func(id *draw.PoolID) { e.pool(&e.Draws, id) })
+		e.eachTie(func(t *earlierTie) { number(e.coder, 8, &t.Pool) })
 	}
-	return ok
+	if !e.in.Empty() {
+		list(e.coder, &e.Lost, e.loss)
+	}
+	if !e.in.Empty() {
+		for _, id := range append(slices.Clip(ids), 0) {
+			number(e.coder, 2, &e.Draws.In(id).Debt)
+		}
+	}
 }

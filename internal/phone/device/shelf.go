@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/crypto/cryptobyte"
-
 	"larchmere.example/blindlot/internal/phone/draw"
 )
 
@@ -16,13 +14,14 @@ const pagePrefix = "ties-"
 func pageRecord(page draw.Page) string { return fmt.Sprintf("%s%03x", pagePrefix, page) }
 
 func marshalPage(ties []*draw.Tie) []byte {
-	return frame(nil, func(b *cryptobyte.Builder) { addList(b, ties, addTie) })
+	return frame(nil, func(c *coder) { list(c, &ties, c.tie) })
 }
 
 func parsePage(data []byte) (ties []*draw.Tie, err error) {
 	if len(data) > 0 {
-		err = unframe(data, func(in *cryptobyte.String, stored byte) bool {
-			return stored == version && readList(in, &ties, readTie)
+		err = unframe(data, func(c *coder) {
+			c.need(c.version == version)
+			list(c, &ties, c.tie)
 		})
 	}
 	return ties, err

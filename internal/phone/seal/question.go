@@ -197,9 +197,6 @@ func (q *Question) Take(c Chunk) bool {
 	return true
 }
 
-// Offset returns the number of chunks that have been taken, those of padding included.
-func (q *Question) Offset() uint32 { return q.offset }
-
 // Believes reports whether a refusal of m says something about the present: m is the
 // newest message, and no chunk has been taken since it was made.
 func (q *Question) Believes(m *Message) bool { return m.Counter == q.counter && m.Offset == q.offset }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -83,14 +82,14 @@ func (r *Refiller) await(ctx context.Context, seen, renew bool) (device.Token, e
 	longest := MaxPause
 	if seen {
 		longest = maxDetour
-		if err := sleep.For(ctx, rand.N(longest)); err != nil {
+		if err := pause(ctx, rand.N(longest)); err != nil {
 			return device.Token{}, err
 		}
 	}
 	t, firstContact, err := r.takeOrFetch(ctx, renew)
 	if err == nil && !firstContact {
 		// If ctx ends meanwhile the caller finds that out next, and puts the token back.
-		_ = sleep.For(ctx, rand.N(longest))
+		_ = pause(ctx, rand.N(longest))
 	}
 	return t, err
 }
@@ -351,7 +350,7 @@ func (r *Refiller) Close() {
 	if brief {
 		_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { known.Brief = true }) // or the next run does it
 	}
-	if scheduled && sleep.For(ctx, rand.N(MaxPause)) == nil {
+	if scheduled && pause(ctx, rand.N(MaxPause)) == nil {
 		_ = r.refill(ctx, false) // the next question will find out what is wrong
 	} else if r.takeTurn(ctx) == nil {
 		r.endTurn()

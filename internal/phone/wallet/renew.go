@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/device"
 )
 
@@ -56,7 +55,7 @@ func (r *Refiller) awaitScheduled(ctx context.Context) {
 	}
 	wait := time.Until(r.due)
 	r.mu.Unlock()
-	if wait <= doubtedSpread && sleep.For(ctx, wait) == nil && r.unschedule() != nil {
+	if wait <= doubtedSpread && pause(ctx, wait) == nil && r.unschedule() != nil {
 		_ = r.refillInTurn(ctx, false) // or the question tries a doubted token
 	}
 }
@@ -64,4 +63,13 @@ func (r *Refiller) awaitScheduled(ctx context.Context) {
 // Failed notes that a question has failed for which MayRenew was false. The wallet may be a backup that left no trace.
 func (r *Refiller) Failed(ctx context.Context) {
 	_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { known.Failed = true }) // or the next failure is noted
+}
+
+// pause waits for d, and returns ctx's error if that has ended. Package sleep does this for servers, whose timers a simulation may put off.
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

@@ -34,18 +34,14 @@ type DigestChecks map[uint16]KeyCheck
 
 // DigestChecks returns the check values that the manifest has. Those of earlier releases have none.
 func (m *Manifest) DigestChecks() DigestChecks {
-	type entry struct {
-		id    uint16
-		check uint64
-	}
-	s := cryptobyte.String(m.Extension(ExtensionDigestChecks))
-	var entries []entry
-	if !codec.ReadList(&s, &entries, func(s *cryptobyte.String, e *entry) bool { return s.ReadUint16(&e.id) && s.ReadUint64(&e.check) }) {
+	s, checks := cryptobyte.String(m.Extension(ExtensionDigestChecks)), DigestChecks{}
+	if !codec.ReadList(&s, new([]uint64), func(s *cryptobyte.String, check *uint64) bool {
+		var id uint16
+		ok := s.ReadUint16(&id) && s.ReadUint64(check)
+		checks[id] = KeyCheck(*check)
+		return ok
+	}) {
 		return DigestChecks{}
-	}
-	checks := DigestChecks{}
-	for _, e := range entries {
-		checks[e.id] = KeyCheck(e.check)
 	}
 	return checks
 }

@@ -13,10 +13,8 @@ import (
 // node ahead of the envelope, under a fresh key. Nobody can open it until an envelope
 // brings that key, so it may leave before the node has been verified.
 
-const (
-	// MaxPart bounds a part's content. Nobody has paid for a part when it arrives.
-	MaxPart = 8 << 20
-)
+// MaxPart bounds a part's content. Nobody has paid for a part when it arrives.
+const MaxPart = 8 << 20
 
 // ErrPartTooLarge refuses a part of more than MaxPart bytes.
 var ErrPartTooLarge = problem.New(problem.TooLarge, "a part may have at most %d MiB", MaxPart>>20)

@@ -22,15 +22,10 @@ const (
 	KeptField = FieldPrefix + "kept"
 )
 
-const (
+// SecretSize is the size of a Secret.
+const SecretSize = len(Secret{})
 
-	// SecretSize is the size of a Secret.
-	SecretSize = len(Secret{})
-)
-
-var (
-	fieldEncoding = base64.RawURLEncoding.Strict()
-)
+var fieldEncoding = base64.RawURLEncoding.Strict()
 
 // A Turn is what a request says of the chat that it belongs to. The zero Turn says nothing.
 type Turn struct {
