@@ -6,7 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -37,7 +37,7 @@ type SaveLead struct{ Lead time.Duration }
 type KeepEvidence struct{ Conflict *view.Conflict }
 
 // ReviewEvidence follows a good view, which may refute such evidence. Own is the device's checkpoint.
-type ReviewEvidence struct{ Own checkpoint.Tree }
+type ReviewEvidence struct{ Own treehead.Tree }
 
 // Done ends the call, whose open requests the driver must abort. Err is nil if it has reached its goal, and otherwise an [*Error].
 type Done struct{ Err error }

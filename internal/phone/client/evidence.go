@@ -3,13 +3,15 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -37,28 +39,27 @@ func (r *run) keepEvidence(conflict *view.Conflict) {
 }
 
 // disputed returns the checkpoint on offer in a piece of evidence that a proof could refute.
-func disputed(piece []byte) (checkpoint.Tree, bool) {
+func disputed(piece []byte) (treehead.Tree, bool) {
 	var conflict view.Conflict
 	if json.Unmarshal(piece, &conflict) != nil || conflict.Proven {
-		return checkpoint.Tree{}, false
+		return treehead.Tree{}, false
 	}
-	note, err := checkpoint.ParseNote([]byte(conflict.Offered))
-	if err != nil {
-		return checkpoint.Tree{}, false
-	}
-	return note.Tree, true
+	var origin, root string
+	var tree treehead.Tree
+	_, err := fmt.Sscan(conflict.Offered, &origin, &tree.Size, &root) // The device wrote this note itself.
+	return tree, err == nil && tree.Root.UnmarshalJSON([]byte(strconv.Quote(root))) == nil
 }
 
 // reviewEvidence follows a good view. It forgets each failed proof whose checkpoint is the device's own,
 // and asks in the background for a proof from each one that the log has since outgrown.
-func (r *run) reviewEvidence(own checkpoint.Tree) {
+func (r *run) reviewEvidence(own treehead.Tree) {
 	c := r.client
 	if c.evidence.undisputed.Swap(true) {
 		return
 	}
 	ctx, cancel := r.storageContext()
 	defer cancel()
-	var open []checkpoint.Tree
+	var open []treehead.Tree
 	err := device.DropEvidence(ctx, c.opts.Storage, func(piece []byte) bool {
 		offered, ok := disputed(piece)
 		if ok && offered != own {
@@ -81,7 +82,7 @@ func (r *run) reviewEvidence(own checkpoint.Tree) {
 }
 
 // refute drops the evidence about a checkpoint, if a server proves that the device's own extends it.
-func (r *run) refute(offered, own checkpoint.Tree) {
+func (r *run) refute(offered, own treehead.Tree) {
 	request := askDevice(r.client, func(now call.Time) *call.Request { return r.call.Aside(now, question.ViewOnly) })
 	if request == nil {
 		return

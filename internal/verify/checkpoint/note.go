@@ -12,6 +12,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/sign"
 )
 
@@ -54,30 +55,13 @@ func ParseNote(data []byte) (*Note, error) {
 		raw, _ := base64.StdEncoding.DecodeString(s.Base64) // Open has checked it
 		switch raw = raw[4:]; {
 		case len(raw) == len(sign.Signature{}):
-			n.Signatures = append(n.Signatures, Signature{s.Hash, sign.Signature(raw)})
-		case len(raw) == 8+len(sign.Signature{}) && binary.BigEndian.Uint64(raw) <= maxTime:
-			n.Cosignatures = append(n.Cosignatures, Cosignature{s.Hash, int64(binary.BigEndian.Uint64(raw)), sign.Signature(raw[8:])})
+			n.Signatures = append(n.Signatures, Signature{KeyID: s.Hash, Signature: sign.Signature(raw)})
+		case len(raw) == 8+len(sign.Signature{}) && binary.BigEndian.Uint64(raw) <= treehead.MaxTime:
+			n.Cosignatures = append(n.Cosignatures, Cosignature{KeyID: s.Hash, Time: int64(binary.BigEndian.Uint64(raw)), Signature: sign.Signature(raw[8:])})
 		}
 	}
 	if len(n.Signatures) > MaxSignatures || len(n.Cosignatures) > MaxSignatures {
 		return nil, errors.New("checkpoint has too many signatures")
 	}
 	return n, nil
-}
-
-// Note returns c as a C2SP note. The compact form holds no names, so only
-// signatures by the given keys appear.
-func (c Cosigned) Note(origin string, logKeys []LogKey, witnesses []WitnessKey) []byte {
-	b := append(c.Text(origin), '\n')
-	for _, s := range c.Signatures {
-		if i := slices.IndexFunc(logKeys, func(k LogKey) bool { return k.id == s.KeyID }); i >= 0 {
-			b = append(b, logKeys[i].Line(s)...)
-		}
-	}
-	for _, s := range c.Cosignatures {
-		if i := slices.IndexFunc(witnesses, func(k WitnessKey) bool { return k.id == s.KeyID }); i >= 0 {
-			b = append(b, witnesses[i].Line(s)...)
-		}
-	}
-	return b
 }

@@ -14,7 +14,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config/strict"
 	"larchmere.example/blindlot/internal/verify/attest/attested"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -33,9 +33,9 @@ type Root struct {
 	// Version counts from 1.
 	Version uint32 `json:"version"`
 
-	Log           Log                     `json:"log"`
-	Witnesses     []checkpoint.WitnessKey `json:"witnesses"`
-	WitnessQuorum int                     `json:"witness_quorum"`
+	Log           Log                   `json:"log"`
+	Witnesses     []treehead.WitnessKey `json:"witnesses"`
+	WitnessQuorum int                   `json:"witness_quorum"`
 
 	// HardwareAuthorities certify seats. Any one suffices.
 	HardwareAuthorities []attested.AuthorityKey `json:"hardware_authorities"`
@@ -73,8 +73,8 @@ type Root struct {
 
 // Log names the transparency log. A signature by any one key suffices.
 type Log struct {
-	Origin string              `json:"origin"`
-	Keys   []checkpoint.LogKey `json:"keys"`
+	Origin string            `json:"origin"`
+	Keys   []treehead.LogKey `json:"keys"`
 }
 
 // ManifestAge returns the greatest age of a manifest.
@@ -94,7 +94,7 @@ func (r *Root) CertPool() *x509.CertPool {
 }
 
 // Note returns c as a C2SP note, with the signatures whose keys r names.
-func (r *Root) Note(c checkpoint.Cosigned) []byte {
+func (r *Root) Note(c treehead.Cosigned) []byte {
 	return c.Note(r.Log.Origin, r.Log.Keys, r.Witnesses)
 }
 
@@ -105,11 +105,11 @@ func (r *Root) Validate() error {
 		ok        bool
 		key, want string
 	}{
-		{checkpoint.ValidName(r.Fleet) && len(r.Fleet) <= attested.MaxFleetName, "fleet", "a name of up to 64 bytes with no space or plus sign"},
+		{treehead.ValidName(r.Fleet) && len(r.Fleet) <= attested.MaxFleetName, "fleet", "a name of up to 64 bytes with no space or plus sign"},
 		{r.Version >= 1, "version", "1 or more"},
-		{checkpoint.ValidName(r.Log.Origin), "log.origin", "a name with no space or plus sign"},
-		{distinct(r.Log.Keys, checkpoint.LogKey.KeyHash), "log.keys", "one or more different keys"},
-		{distinct(r.Witnesses, checkpoint.WitnessKey.Public) && distinct(r.Witnesses, checkpoint.WitnessKey.KeyHash), "witnesses", "different keys"},
+		{treehead.ValidName(r.Log.Origin), "log.origin", "a name with no space or plus sign"},
+		{distinct(r.Log.Keys, treehead.LogKey.KeyHash), "log.keys", "one or more different keys"},
+		{distinct(r.Witnesses, treehead.WitnessKey.Public) && distinct(r.Witnesses, treehead.WitnessKey.KeyHash), "witnesses", "different keys"},
 		// Any two quorums must share a witness besides one that is hostile.
 		{2*q > n+1 && q <= min(n, MaxQuorum), "witness_quorum", fmt.Sprintf("from %d to %d, with %d witnesses", (n+3)/2, min(n, MaxQuorum), n)},
 		{distinct(r.HardwareAuthorities, attested.AuthorityKey.String), "hardware_authorities", "one or more different keys"},

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -26,7 +26,7 @@ const memoryVersion = 4
 //
 // Stored bytes vouch for no recipient: a view is verified again before anything is sealed under it.
 type Memory struct {
-	checkpoint     checkpoint.Cosigned
+	checkpoint     treehead.Cosigned
 	manifest       Proven
 	seen           time.Time
 	gateway, token promise
@@ -47,7 +47,7 @@ type Memory struct {
 }
 
 // Checkpoint returns the last checkpoint that the phone accepted.
-func (m Memory) Checkpoint() checkpoint.Cosigned { return m.checkpoint }
+func (m Memory) Checkpoint() treehead.Cosigned { return m.checkpoint }
 
 // Time returns when the witnesses cosigned that checkpoint.
 func (m Memory) Time() time.Time { return m.seen }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -14,21 +14,21 @@ const ClockSlack = 2 * time.Minute
 
 // Cosignatures returns c's good cosignatures by root's witnesses, one for each,
 // newest first.
-func Cosignatures(root *trustroot.Root, c checkpoint.Cosigned) []checkpoint.Cosignature {
+func Cosignatures(root *trustroot.Root, c treehead.Cosigned) []treehead.Cosignature {
 	return goodCosignatures(root, c, len(root.Witnesses), func(int64) bool { return true })
 }
 
 // goodCosignatures stops at enough, and skips those whose time is not wanted.
-func goodCosignatures(root *trustroot.Root, c checkpoint.Cosigned, enough int, wanted func(unix int64) bool) []checkpoint.Cosignature {
+func goodCosignatures(root *trustroot.Root, c treehead.Cosigned, enough int, wanted func(unix int64) bool) []treehead.Cosignature {
 	text := c.Text(root.Log.Origin)
 	offered := slices.Clone(c.Cosignatures)
-	slices.SortStableFunc(offered, func(a, b checkpoint.Cosignature) int { return cmp.Compare(b.Time, a.Time) })
-	var good []checkpoint.Cosignature
+	slices.SortStableFunc(offered, func(a, b treehead.Cosignature) int { return cmp.Compare(b.Time, a.Time) })
+	var good []treehead.Cosignature
 	for _, s := range offered {
 		if len(good) == enough {
 			break
 		}
-		signed := func(k checkpoint.WitnessKey) bool { return k.Verify(text, s) }
+		signed := func(k treehead.WitnessKey) bool { return k.Verify(text, s) }
 		if wanted(s.Time) && !hasBy(good, s.KeyID) && slices.ContainsFunc(root.Witnesses, signed) {
 			good = append(good, s)
 		}
@@ -36,14 +36,14 @@ func goodCosignatures(root *trustroot.Root, c checkpoint.Cosigned, enough int, w
 	return good
 }
 
-func hasBy(list []checkpoint.Cosignature, keyID uint32) bool {
-	return slices.ContainsFunc(list, func(c checkpoint.Cosignature) bool { return c.KeyID == keyID })
+func hasBy(list []treehead.Cosignature, keyID uint32) bool {
+	return slices.ContainsFunc(list, func(c treehead.Cosignature) bool { return c.KeyID == keyID })
 }
 
 // A span holds the times of a quorum's cosignatures.
 type span struct{ oldest, median, newest time.Time }
 
-func spanOf(newestFirst []checkpoint.Cosignature) span {
+func spanOf(newestFirst []treehead.Cosignature) span {
 	at := func(i int) time.Time { return time.Unix(newestFirst[i].Time, 0) }
 	return span{at(len(newestFirst) - 1), at(len(newestFirst) / 2), at(0)}
 }
@@ -62,7 +62,7 @@ func (s span) check(maxAge time.Duration, now time.Time) *Refusal {
 }
 
 // freshQuorum finds a quorum of cosignatures that pass span.check.
-func freshQuorum(root *trustroot.Root, c checkpoint.Cosigned, maxAge time.Duration, now time.Time) (span, *Refusal) {
+func freshQuorum(root *trustroot.Root, c treehead.Cosigned, maxAge time.Duration, now time.Time) (span, *Refusal) {
 	q := max(root.WitnessQuorum, 1)
 	fresh := goodCosignatures(root, c, q, func(unix int64) bool {
 		age := now.Sub(time.Unix(unix, 0))

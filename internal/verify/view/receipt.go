@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest/attested"
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -12,7 +12,7 @@ import (
 // A Proof is what a receipt shows of the seat that was sealed to.
 type Proof struct {
 	Measurement attested.Measurement
-	Tree        checkpoint.Tree
+	Tree        treehead.Tree
 	// Chip is zero unless the trust root demands hardware.
 	Chip evidence.Chip
 }

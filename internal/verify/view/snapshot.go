@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -16,7 +16,7 @@ import (
 // the log with it, but nothing can be sealed on its word.
 type Snapshot struct {
 	root       *trustroot.Root
-	checkpoint checkpoint.Cosigned
+	checkpoint treehead.Cosigned
 	manifest   *manifest.Manifest
 	times      span
 	// earlier are the roots that were followed to reach root.
@@ -30,7 +30,7 @@ func (s *Snapshot) Root() *trustroot.Root { return s.root }
 func (s *Snapshot) Lineage() []*trustroot.Root { return append(slices.Clip(s.earlier), s.root) }
 
 // Checkpoint returns the checkpoint. Callers must not change its lists.
-func (s *Snapshot) Checkpoint() checkpoint.Cosigned { return s.checkpoint }
+func (s *Snapshot) Checkpoint() treehead.Cosigned { return s.checkpoint }
 
 // Manifest returns the manifest. Callers must not change it.
 func (s *Snapshot) Manifest() *manifest.Manifest { return s.manifest }
@@ -58,7 +58,7 @@ func (s *Snapshot) unexpired(now time.Time) *Refusal {
 
 // Follow verifies v for a server that holds root and has accepted last. The
 // snapshot's checkpoint keeps only good cosignatures, newest first.
-func Follow(root *trustroot.Root, last checkpoint.Cosigned, v *View) (*Snapshot, error) {
+func Follow(root *trustroot.Root, last treehead.Cosigned, v *View) (*Snapshot, error) {
 	return authenticate(root, last, v.after(root.Version), true, quorumOfAnyAge)
 }
 
@@ -74,7 +74,7 @@ func quorumOfAnyAge(s *Snapshot) *Refusal {
 // authenticate makes the checks that phones and servers share. quorum judges
 // the cosignatures, under the root in force. Unless withProof is set, a larger
 // checkpoint is not checked against last.
-func authenticate(root *trustroot.Root, last checkpoint.Cosigned, v *View, withProof bool, quorum func(*Snapshot) *Refusal) (*Snapshot, error) {
+func authenticate(root *trustroot.Root, last treehead.Cosigned, v *View, withProof bool, quorum func(*Snapshot) *Refusal) (*Snapshot, error) {
 	// The checkpoint is judged by the newest root, since the keys of the one in
 	// hand may be long retired. Successors vouch for themselves by their
 	// signatures, and are then looked up in the log that they describe.
@@ -140,7 +140,7 @@ func nextRoot(root *trustroot.Root, entry []byte) (*trustroot.Root, error) {
 
 // extends checks s against last, which was accepted under lastRoot. It leaves a
 // smaller checkpoint to notBehind.
-func (s *Snapshot) extends(lastRoot *trustroot.Root, last checkpoint.Cosigned, from uint64, proof []tlog.Hash) *Refusal {
+func (s *Snapshot) extends(lastRoot *trustroot.Root, last treehead.Cosigned, from uint64, proof []tlog.Hash) *Refusal {
 	c := s.checkpoint
 	switch {
 	case c.Size < last.Size || c.Tree == last.Tree:
@@ -161,14 +161,14 @@ func (s *Snapshot) extends(lastRoot *trustroot.Root, last checkpoint.Cosigned, f
 	return r
 }
 
-func (s *Snapshot) notBehind(last checkpoint.Cosigned) *Refusal {
+func (s *Snapshot) notBehind(last treehead.Cosigned) *Refusal {
 	if s.checkpoint.Size < last.Size {
 		return refuse(Behind, "the checkpoint has %d entries, and one with %d was accepted before", s.checkpoint.Size, last.Size)
 	}
 	return nil
 }
 
-func fork(conflict *Conflict, accepted, offered checkpoint.Tree) *Refusal {
+func fork(conflict *Conflict, accepted, offered treehead.Tree) *Refusal {
 	r := refuse(Fork, "the checkpoint of %d entries does not extend the one of %d that was accepted before", offered.Size, accepted.Size)
 	conflict.Proven = true
 	r.Conflict = conflict

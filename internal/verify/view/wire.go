@@ -13,7 +13,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
@@ -29,7 +29,7 @@ const (
 
 // A View is what a relay sends. Nothing in it is verified.
 type View struct {
-	Checkpoint checkpoint.Cosigned
+	Checkpoint treehead.Cosigned
 	// Manifest is the last entry under Checkpoint.
 	Manifest Proven
 	// Consistency leads to Checkpoint from the tree of size From. It is empty

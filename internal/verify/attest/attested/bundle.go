@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/checkpoint/treehead"
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/wire/codec"
@@ -40,7 +40,7 @@ type Quote struct {
 	HPKEKey     []byte
 	// Checkpoint was cosigned before the quote was made, so that no quote can
 	// be made for the future.
-	Checkpoint checkpoint.Cosigned
+	Checkpoint treehead.Cosigned
 	Expiry     time.Time // whole seconds
 	// GPUs is zero unless the platform has verified any.
 	GPUs GPUDigest

@@ -1,4 +1,4 @@
-package checkpoint
+package treehead
 
 import (
 	"crypto/ed25519"
