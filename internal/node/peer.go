@@ -84,7 +84,7 @@ func (p *peer) takeInvitation(ctx context.Context, remote string, notice []byte)
 	if err != nil {
 		return
 	}
-	socket, err := sock.DialSendOnly(ctx, netip.AddrPortFrom(gateway.Addr(), invitation.Port))
+	socket, err := sock.DialSendOnly(ctx, netip.AddrPortFrom(gateway.Addr(), invitation.Port), datagram.MaxSize)
 	if err != nil {
 		return
 	}

@@ -19,7 +19,7 @@ func session(name string) Exporter {
 // confirmed returns a Sender whose probe has been confirmed, and the datagrams that it sends from then on.
 func confirmed() (*Sender, *[][]byte) {
 	var sent [][]byte
-	s, _ := NewSender(session("link"), Invitation{Link: 7}, func(p []byte) { sent = append(sent, slices.Clone(p)) })
+	s, _ := NewSender(session("link"), Invitation{Link: 7}, func(p []byte) { sent = slices.AppendSeq(sent, slices.Chunk(slices.Clone(p), MaxSize)) })
 	s.Add(0, Piece{}, 0)
 	s.Confirm()
 	sent = nil
@@ -135,4 +135,36 @@ func FuzzEachMessageHasOneEncoding(f *testing.F) {
 			t.Errorf("piece %+v", piece)
 		}
 	})
+}
+
+func TestATicksDatagramsLeaveInFewCalls(t *testing.T) {
+	var runs [][]byte
+	s, _ := confirmed()
+	s.send = func(run []byte) { runs = append(runs, slices.Clone(run)) }
+	const pieces = 4*maxRun + 5 // four fit in a datagram
+	data := func(i uint32) []byte { return bytes.Repeat([]byte{byte(i)}, 250+int(i)%30) }
+	for i := range uint32(pieces) {
+		s.Add(i, Piece{Data: data(i)}, 0)
+	}
+	s.Flush()
+	if len(runs) != 2 || len(runs[0]) != maxRun*MaxSize || len(runs[1]) >= 2*MaxSize {
+		t.Fatalf("%d calls, of which the first has %d bytes", len(runs), len(runs[0]))
+	}
+	opener, _ := NewOpener(session("link"))
+	next := uint32(0)
+	for datagram := range slices.Chunk(slices.Concat(runs...), MaxSize) {
+		entries, ok := opener.Open(datagram)
+		if !ok || entries.IsProbe() {
+			t.Fatalf("the datagram with piece %d does not open as one of pieces", next)
+		}
+		for stream, piece, ok := entries.Next(); ok; stream, piece, ok = entries.Next() {
+			if stream != next || !bytes.Equal(piece.Data, data(next)) {
+				t.Fatalf("in place of piece %d came %d: %x", next, stream, piece.Data)
+			}
+			next++
+		}
+	}
+	if next != pieces {
+		t.Errorf("%d pieces of %d came", next, pieces)
+	}
 }

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"crypto/cipher"
+	"slices"
 	"time"
 )
 
@@ -17,30 +18,34 @@ const (
 	restTime = 10 * time.Second
 	// inFlight is the age under which a piece has probably crossed the request for it. The gateway asks again if it has not.
 	inFlight = 5 * time.Millisecond
+	// maxRun is the most datagrams that leave in one call of send.
+	maxRun = 16
 )
 
 // A Sender is the node's end of one link's datagrams. It takes pieces only once a probe has got through.
 type Sender struct {
 	confirmed bool
 	losses    int
-	entries   []byte // those that Flush will send
+	entries   []byte // those of the datagram that is being filled
+	run       []byte // the sealed datagrams that Flush will send before that one, each of MaxSize
 	history   history
 
 	link    uint32
 	counter uint64
 	key     cipher.AEAD
-	send    func(datagram []byte)
+	send    func(datagrams []byte)
 
 	probed   bool          // a probe has left since the sender last fell back
 	probeAt  time.Duration // the earliest time for the next
 	probeGap time.Duration
 
-	// buffer holds the entries, which are sealed in place.
-	buffer [MaxSize]byte
+	// buffer holds a datagram's head and its entries.
+	buffer [headSize + maxEntries]byte
 }
 
-// NewSender accepts an invitation. A link must have only one Sender, or nonces would repeat. send must not keep the datagram.
-func NewSender(export Exporter, v Invitation, send func(datagram []byte)) (*Sender, error) {
+// NewSender accepts an invitation. A link must have only one Sender, or nonces would repeat.
+// send gets datagrams end to end, all but the last of MaxSize, so that they can cross the kernel as one. It must not keep them.
+func NewSender(export Exporter, v Invitation, send func(datagrams []byte)) (*Sender, error) {
 	key, err := linkKey(export)
 	if err != nil {
 		return nil, err
@@ -64,7 +69,10 @@ func (s *Sender) Add(stream uint32, p Piece, now time.Duration) bool {
 		return false
 	}
 	if len(s.entries)+size > maxEntries {
-		s.Flush()
+		s.pad()
+		if s.seal(); len(s.run) == maxRun*MaxSize {
+			s.Flush()
+		}
 	}
 	s.entries, s.losses = appendEntry(s.entries, stream, p), max(s.losses-1, 0)
 	return true
@@ -79,12 +87,26 @@ func (s *Sender) MakeRoom(data int) {
 
 // Flush sends the queued pieces.
 func (s *Sender) Flush() {
-	if len(s.entries) == 0 {
-		return
+	if len(s.entries) > 0 {
+		s.seal()
 	}
+	if len(s.run) > 0 {
+		s.send(s.run)
+		s.run = s.run[:0]
+	}
+}
+
+// pad fills the datagram with zeros, at which a gateway stops reading.
+func (s *Sender) pad() {
+	clear(s.entries[len(s.entries):maxEntries])
+	s.entries = s.entries[:maxEntries]
+}
+
+// seal moves the entries to the end of the run, as one datagram.
+func (s *Sender) seal() {
 	s.counter++
 	head := be.AppendUint64(be.AppendUint32(s.buffer[:0], s.link), s.counter)
-	s.send(s.key.Seal(head, head, s.entries, nil))
+	s.run = s.key.Seal(append(slices.Grow(s.run, MaxSize), head...), head, s.entries, nil)
 	s.entries = s.entries[:0]
 }
 
@@ -96,8 +118,7 @@ func (s *Sender) probe(now time.Duration) {
 	s.probed, s.probeAt = true, now+s.probeGap
 	s.Flush()
 	// A full probe also shows that the path takes the largest datagram.
-	s.entries = s.entries[:maxEntries]
-	clear(s.entries)
+	s.pad()
 	s.Flush()
 }
 

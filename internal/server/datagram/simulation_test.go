@@ -59,7 +59,11 @@ type simulation struct {
 func simulate(t *testing.T, seed uint64, length time.Duration, p path) *simulation {
 	s := &simulation{T: t, path: p, random: rand.New(rand.NewPCG(seed, 0)), events: map[time.Duration][]func(){}}
 	s.opener, _ = NewOpener(session("link"))
-	s.sender, _ = NewSender(session("link"), Invitation{}, s.transmit)
+	s.sender, _ = NewSender(session("link"), Invitation{}, func(run []byte) {
+		for datagram := range slices.Chunk(run, MaxSize) {
+			s.transmit(datagram)
+		}
+	})
 	for ; s.now < length+2*Keep; s.now += ms {
 		if s.now < length && s.now%(10*step) == 0 {
 			s.begin()

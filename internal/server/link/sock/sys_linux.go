@@ -1,6 +1,7 @@
 package sock
 
 import (
+	"errors"
 	"syscall"
 	"time"
 	"unsafe"
@@ -33,6 +34,28 @@ func transfer(trap, fd uintptr, p []byte, flags uintptr) (int, error) {
 		default:
 			return 0, errno
 		}
+	}
+}
+
+// writeSegments passes p through the kernel once, which cuts it into datagrams of that size at the end. It fails
+// with errors.ErrUnsupported if the route cannot do that.
+func writeSegments(fd uintptr, p []byte, size int) (int, error) {
+	control := struct {
+		unix.Cmsghdr
+		size uint16
+	}{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(size)}
+	control.SetLen(unix.CmsgLen(2))
+	data := unix.Iovec{Base: &p[0]}
+	data.SetLen(len(p))
+	message := unix.Msghdr{Iov: &data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	switch n, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), 0); errno {
+	case 0:
+		return int(n), nil
+	case unix.EIO, unix.EINVAL, unix.EMSGSIZE:
+		return 0, errors.ErrUnsupported
+	default:
+		return 0, errno
 	}
 }
 

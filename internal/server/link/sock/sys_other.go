@@ -26,6 +26,8 @@ func transfer(op func(int, []byte) (int, error), fd uintptr, p []byte) (int, err
 	}
 }
 
+func writeSegments(uintptr, []byte, int) (int, error) { return 0, errors.ErrUnsupported }
+
 func tuneListener(uintptr, time.Duration) error { return nil }
 
 func setResendTime(uintptr, time.Duration) {}
