@@ -121,10 +121,6 @@ func operations() []target {
 			salt, s := secret(fixed), secret(fixed)
 			return func() { hpke.Extract(salt[:], s[:]) }
 		}},
-		{"modn.Add: both terms", false, func(fixed bool) func() {
-			x, y := block(fixed, 0), block(fixed, 0)
-			return func() { modulus.Add(*x, *y) }
-		}},
 		{"modn.Mul: a factor", false, func(fixed bool) func() {
 			x, y := block(fixed, 0), block(false, 0)
 			return func() { modulus.Mul(*x, *y) }

@@ -15,12 +15,12 @@ import (
 type share struct {
 	prime    *bigmod.Modulus
 	exponent []byte
-	unit     token.Block // 1 modulo this prime, and 0 modulo the others
+	unit     token.Block // 1 modulo this prime, and 0 modulo the others, as its joiner scales it
 	power    *mont.Power // nil for the larger primes of a two-prime key
 }
 
 // newShare runs once for a key, and is the only step that is not constant-time.
-func newShare(n, p *big.Int, kernel *mont.Kernel) (s share, err error) {
+func newShare(n, p *big.Int, kernel *mont.Kernel, j *joiner) (s share, err error) {
 	others := new(big.Int).Div(n, p)
 	unit := new(big.Int).ModInverse(others, p)
 	exponent := new(big.Int).ModInverse(big.NewInt(token.Exponent), new(big.Int).Sub(p, big.NewInt(1)))
@@ -30,7 +30,7 @@ func newShare(n, p *big.Int, kernel *mont.Kernel) (s share, err error) {
 	if s.prime, err = bigmod.NewModulus(p.Bytes()); err != nil {
 		return s, err
 	}
-	unit.Mul(unit, others).FillBytes(s.unit[:])
+	s.unit = j.scale(unit.Mul(unit, others), n)
 	s.exponent = exponent.FillBytes(make([]byte, s.prime.Size()))
 	if p.BitLen() <= mont.MaxBits {
 		s.power = mont.NewPower(kernel, p, s.exponent)

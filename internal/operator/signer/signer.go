@@ -22,15 +22,17 @@ type Key struct {
 	n      *bigmod.Modulus
 	primes []*big.Int
 	shares []share
+	joiner joiner
 }
 
 // New returns the key whose modulus, of 2048 bits, is the product of primes.
 func New(primes []*big.Int) (*Key, error) { return newKey(primes, mont.Kernels()[0]) }
 
 func newKey(primes []*big.Int, kernel *mont.Kernel) (k *Key, err error) {
-	n := big.NewInt(1)
+	n, powerBits := big.NewInt(1), mont.PowerBits
 	for _, p := range primes {
 		n.Mul(n, p)
+		powerBits = max(powerBits, p.BitLen())
 	}
 	if n.BitLen() != 8*token.ModulusSize {
 		return nil, errors.New("a token key has 2048 bits")
@@ -43,8 +45,9 @@ func newKey(primes []*big.Int, kernel *mont.Kernel) (k *Key, err error) {
 	if k.n, err = bigmod.NewModulus(n.Bytes()); err != nil {
 		return nil, err
 	}
+	k.joiner = newJoiner(n, powerBits)
 	for i, p := range primes {
-		if k.shares[i], err = newShare(n, p, kernel); err != nil {
+		if k.shares[i], err = newShare(n, p, kernel, &k.joiner); err != nil {
 			return nil, err
 		}
 	}
@@ -72,13 +75,15 @@ func (k *Key) Sign(blinded []token.Block) ([]token.Block, error) {
 		return nil, err
 	}
 	n, signatures := k.public.Modulus(), make([]token.Block, len(blinded))
+	sums := make([]sum, len(blinded))
 	for _, s := range k.shares {
 		for i, power := range s.powers(blinded, k.n) {
-			signatures[i] = n.Add(signatures[i], n.Mul(power, s.unit))
+			k.joiner.add(&sums[i], &power, &s.unit)
 		}
 	}
 	for i := range signatures {
-		if n.Pow65537(signatures[i]) != blinded[i] {
+		signatures[i] = k.joiner.reduce(&sums[i])
+		if !n.Above(&signatures[i]) || n.Pow65537(signatures[i]) != blinded[i] {
 			return nil, errors.New("a signature failed its check: this machine's processor or memory is faulty")
 		}
 	}

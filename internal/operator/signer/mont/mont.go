@@ -18,6 +18,8 @@ import (
 const (
 	// MaxBits bounds a modulus, which leaves every Kernel room for unreduced values.
 	MaxBits = 688
+	// PowerBits bounds what Exp returns.
+	PowerBits = 720
 
 	// pieces is how many numbers it takes to hold a Block.
 	pieces = 3
@@ -65,7 +67,7 @@ func NewPower(k *Kernel, m *big.Int, exponent []byte) *Power {
 
 func twoTo(n int) *big.Int { return new(big.Int).Lsh(big.NewInt(1), uint(n)) }
 
-// Exp returns, for each of bases, a number below 2^720 that is congruent to its power.
+// Exp returns, for each of bases, a number below 2^PowerBits that is congruent to its power.
 func (p *Power) Exp(bases []Block) []Block {
 	w := p.workspaces.Get().(*workspace)
 	defer p.workspaces.Put(w)

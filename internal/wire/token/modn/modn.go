@@ -57,11 +57,6 @@ func (m *Modulus) set(z *bigmod.Nat, x *Block) *bigmod.Nat {
 	return z
 }
 
-// Add returns x+y.
-func (m *Modulus) Add(x, y Block) Block {
-	return Block(m.set(bigmod.NewNat(), &x).Add(m.set(bigmod.NewNat(), &y), m.portable).Bytes(m.portable))
-}
-
 // Mul returns x·y.
 func (m *Modulus) Mul(x, y Block) Block {
 	if m.fast != nil {

@@ -35,7 +35,6 @@ func FuzzAgainstBig(f *testing.F) {
 		}
 		for _, m := range []*modn.Modulus{m, fastest(m)} {
 			for got, want := range map[Block]*big.Int{
-				m.Add(x, y):   new(big.Int).Add(number(x), number(y)),
 				m.Mul(x, y):   new(big.Int).Mul(number(x), number(y)),
 				m.Pow65537(x): new(big.Int).Exp(number(x), big.NewInt(65537), number(n)),
 			} {

@@ -145,8 +145,7 @@ func choose() {
 		}
 		line("\nfrom%d:\n\tVPCMPEQQ %s, %s, %s", first, index, entry, chosen)
 		for i := b.first; i < b.end; i++ {
-			line("\tVPAND %s, %s, %s", x.at(i), chosen, product)
-			line("\tVPOR %s, %s, %[2]s", product, b.register(i))
+			line("\tVBLENDVPD %s, %s, %s, %[3]s", chosen, x.at(i), b.register(i))
 		}
 		line("\tVPSUBQ %s, %s, %[2]s", minusOne, entry)
 		line("\tADDQ $%d, %s\n\tDECQ CX\n\tJNZ from%d", limbs*vectorSize, x.base, first)
