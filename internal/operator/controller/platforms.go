@@ -75,7 +75,7 @@ func (c *controller) hear(name string, from line, encoded []byte) error {
 		return nil
 	}
 	var beat api.Heartbeat
-	if err := json.Unmarshal(encoded, &beat); err != nil {
+	if err := beat.UnmarshalJSON(encoded); err != nil {
 		return err
 	}
 	w := l.watch
@@ -109,7 +109,7 @@ func (l *leader) takeOver(s *state) {
 	l.judge(s)           // which gives the table its seats
 	for name, h := range l.roll.last {
 		var beat api.Heartbeat
-		if json.Unmarshal(h.beat, &beat) == nil {
+		if beat.UnmarshalJSON(h.beat) == nil {
 			l.watch.table.Recall(time.Now(), h.at, h.from.platform(), beat)
 			l.watch.enlist(name, h.from, beat)
 		}

@@ -221,7 +221,7 @@ func TestOnePlatformsHeartbeatSwellsNeitherTheDirectoryNorTheLeader(t *testing.T
 	}
 }
 
-// A replica that has just started takes 250 platforms' handshakes a second, and here fewer.
+// A replica that has just started takes some hundreds of platforms' handshakes a second, and fewer if it is starved.
 func TestALeaderThatPlatformsAreStillConnectingToEvictsNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const seats, arriving = 10_000, 150

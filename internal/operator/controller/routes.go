@@ -51,7 +51,9 @@ func (c *controller) routes() http.Handler {
 func (c *controller) Attend(caller *session.Caller) session.Listener {
 	switch mtls.PeerOf(*caller.TLS()).Role {
 	case mtls.Platform:
-		return &platformSession{caller, c, platformOf(&http.Request{TLS: caller.TLS()})}
+		who := platformOf(&http.Request{TLS: caller.TLS()})
+		who.Session = caller
+		return &platformSession{caller, c, who}
 	case mtls.Gateway:
 		return &gatewaySession{Caller: caller, controller: c}
 	default:

@@ -217,7 +217,7 @@ func allWell(fleet *plan.Fleet) *health.Picture {
 	picture := &health.Picture{}
 	for _, s := range fleet.Seats {
 		node := api.SeatHealth{Ready: true, Running: fleet.Measurement(s.Release)}
-		picture.Seats = append(picture.Seats, health.Seat{Heard: true, Reach: health.Reached, For: time.Hour, SeatHealth: node})
+		picture.Seats = append(picture.Seats, health.Seat{Heard: true, Reach: health.Reached, For: time.Hour, SeatHealth: &node})
 	}
 	return picture
 }

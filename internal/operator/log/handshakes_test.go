@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,8 +12,10 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
-	"larchmere.example/blindlot/internal/testkit/known"
+	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
+	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
 func TestOnlyPatientHandshakesTakeTurns(t *testing.T) {
@@ -44,27 +47,52 @@ func TestOnlyPatientHandshakesTakeTurns(t *testing.T) {
 	})
 }
 
-// A replica that is short of CPU is played by one whose every handshake takes a minute. This shows what keeps it starved, and not
-// the elections that follow. Those take e2e.TestTheControllerAtScale with 10,000 platforms: see journal/standby-connections.md.
-func TestKnownIssueAStarvedReplicaGoesOnStartingHandshakes(t *testing.T) {
-	known.Simulate(t, func(t *testing.T) {
-		const platforms = 100
-		var underWay atomic.Int64
-		server := PaceHandshakes(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			underWay.Add(1)
-			time.Sleep(time.Minute)
-			return nil, context.DeadlineExceeded
-		}})
-		client := mtlstest.New(t).Identity(mtls.Platform, "platform").PatientTransport(mtls.Peer{Role: mtls.Log}).TLSClientConfig
-		var all sync.WaitGroup
-		for range platforms {
-			a, b := net.Pipe()
-			all.Go(func() { tls.Client(a, client).Handshake() })
-			all.Go(func() { tls.Server(b, server).Handshake() })
+// A replica that is short of CPU is played by one that takes long to make each handshake's keys.
+func TestAStarvedReplicaStartsFewerHandshakes(t *testing.T) {
+	for keying, want := range map[time.Duration]int64{0: 100, 5 * time.Millisecond: 67, time.Minute: 17} {
+		synctest.Test(t, func(t *testing.T) {
+			var started atomic.Int64
+			server := PaceHandshakes(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+				started.Add(1)
+				time.Sleep(keying)
+				return nil, context.DeadlineExceeded
+			}})
+			client := mtlstest.New(t).Identity(mtls.Platform, "platform").PatientTransport(mtls.Peer{Role: mtls.Log}).TLSClientConfig
+			var all sync.WaitGroup
+			for range 100 {
+				a, b := net.Pipe()
+				all.Go(func() { tls.Client(a, client).Handshake() })
+				all.Go(func() { tls.Server(b, server).Handshake() })
+			}
+			time.Sleep(999 * time.Millisecond)
+			if started.Load() != want {
+				t.Errorf("with keys that take %v, it started %d handshakes in a second, want %d", keying, started.Load(), want)
+			}
+			all.Wait()
+		})
+	}
+}
+
+func TestPlatformsWaitForAStarvedReplicaAndDoNotCallAgain(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		party, addr := mtlstest.New(t), mtlstest.FreeAddr(t)
+		ctx, cancel := context.WithCancel(simhost.Context(t))
+		defer cancel()
+		server, platform := party.Identity(mtls.Log, "log").ServerConfig(), party.Identity(mtls.Platform, "platform")
+		certificate := server.GetCertificate
+		server.NextProtos, server.GetCertificate = []string{session.Protocol}, func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			time.Sleep(longestTurn)
+			return certificate(hello)
 		}
+		const platforms = 250 // which take 15 s
+		var accepted atomic.Int64
+		go serve.Links(ctx, addr, PaceHandshakes(server), nil, func(conn *tls.Conn) { accepted.Add(1); conn.Close() })
 		time.Sleep(time.Second)
-		started := underWay.Load()
-		all.Wait()
-		known.Issue(t, started == platforms, "it started %d handshakes in a second in which none ended", started)
+		for range platforms {
+			go session.NewTransport(func() *http.Transport { return platform.PatientTransport(mtls.Peer{Role: mtls.Log}) }).Connect(ctx, addr)
+		}
+		if time.Sleep(time.Minute); accepted.Load() != platforms {
+			t.Errorf("%d of %d got through at their first try", accepted.Load(), platforms)
+		}
 	})
 }

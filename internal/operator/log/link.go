@@ -40,23 +40,25 @@ type link struct {
 	bulk, control chan consensus.Message
 }
 
-func newLink(peer serve.Endpoint, id consensus.ID, self *mtls.Identity, env serve.Env, pace *pace) *link {
+func newLink(peer serve.Endpoint, id consensus.ID, self *mtls.Identity, env serve.Env, pace *pace, audience *audience) *link {
 	return &link{
 		Endpoint: peer, id: id, log: env.Log.With("peer", peer.Name), pace: pace,
 		bulk: make(chan consensus.Message, 64), control: make(chan consensus.Message, 64),
-		client: &http.Client{Transport: pacedTransport{self.Transport(mtls.Peer{Role: mtls.Log, Name: peer.Name}), pace}},
+		client: &http.Client{Transport: pacedTransport{self.Transport(mtls.Peer{Role: mtls.Log, Name: peer.Name}), pace, audience}},
 	}
 }
 
-// A pacedTransport tells the peer how long this replica's writes take.
+// A pacedTransport tells the peer how long this replica's writes take, and how many platforms it hears.
 type pacedTransport struct {
 	*http.Transport
-	pace *pace
+	pace     *pace
+	audience *audience
 }
 
 func (t pacedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	req = req.Clone(req.Context())
 	req.Header.Set(writeHeader, strconv.FormatInt(t.pace.writeTime().Milliseconds(), 10))
+	req.Header.Set(platformsHeader, strconv.FormatInt(t.audience.own.Load(), 10))
 	return t.Transport.RoundTrip(req)
 }
 
@@ -117,6 +119,8 @@ func (r *replica) receive(w http.ResponseWriter, req *http.Request) error {
 	if from != 0 {
 		ms, _ := strconv.ParseUint(req.Header.Get(writeHeader), 10, 32) // a replica that does not say counts as prompt
 		r.pace.hear(from, time.Duration(ms)*time.Millisecond, time.Now())
+		platforms, _ := strconv.ParseInt(req.Header.Get(platformsHeader), 10, 32) // or as hearing none
+		r.vitals.audience.hear(from, platforms)
 	}
 	for batch := cryptobyte.String(body); !batch.Empty(); {
 		var data []byte

@@ -86,7 +86,7 @@ func newReplica(cfg Config, env serve.Env, id *mtls.Identity, file *wal.File, di
 	}
 	for _, p := range cfg.Peers {
 		if p.Name != cfg.Name {
-			r.links = append(r.links, newLink(p, cfg.idOf(p.Name), id, env, &r.pace))
+			r.links = append(r.links, newLink(p, cfg.idOf(p.Name), id, env, &r.pace, &r.vitals.audience))
 		}
 	}
 	r.store = &merkle.Store{Dir: string(cfg.DataDir), Copies: r.copies, Repaired: r.repaired}
@@ -164,6 +164,7 @@ func (r *replica) loop(ctx context.Context) error {
 				ticker.Reset(period)
 			}
 			mark(&r.vitals.turned)
+			r.core.Yield(r.vitals.audience.lags())
 			r.core.Tick()
 		case call := <-r.calls:
 			if err := call(); err != nil {
@@ -312,7 +313,7 @@ func (r *replica) resign(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 6*tick)
 	defer cancel()
 	var asked bool
-	if r.call(ctx, func() error { asked = r.core.Resign(); return nil }) == nil && asked {
+	if r.call(ctx, func() error { asked = r.core.Resign(r.vitals.audience.laggards()...); return nil }) == nil && asked {
 		_, _ = r.await(ctx, func(v *view) bool { return v.Leader != r.id && v.Leader != 0 })
 	}
 }

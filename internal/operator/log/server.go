@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/log/merkle"
+	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -34,10 +35,14 @@ const (
 func (r *replica) listen(ctx context.Context, id *mtls.Identity, app App) error {
 	config, h := PaceHandshakes(id.ServerConfig()), r.handler(ctx, app)
 	config.NextProtos = []string{session.Protocol}
-	sessions := &session.Server{Admit: config.VerifyConnection, Handler: h, Attend: func(caller *session.Caller) session.Listener {
+	sessions := &session.Server{Admit: config.VerifyConnection, Handler: h, Yield: true, Attend: func(caller *session.Caller) session.Listener {
 		return countedListener{app.Attend(caller), r.vitals, mtls.PeerOf(*caller.TLS())}
 	}}
-	return serve.Links(ctx, r.cfg.Listen, config, h, func(conn *tls.Conn) { sessions.Accept(ctx, conn) })
+	l, err := sock.Listen(ctx, r.cfg.Listen)
+	if err != nil {
+		return err
+	}
+	return serve.LinksOn(ctx, yielding{l}, config, h, func(conn *tls.Conn) { sessions.Accept(ctx, conn) })
 }
 
 // handler returns the replica's HTTP interface. Its requests end with ctx.

@@ -44,6 +44,8 @@ type vitals struct {
 	turned, applied atomic.Pointer[time.Time]
 	// misfit is why the last leader that fitted the trust root found that this replica does not, or empty.
 	misfit atomic.Pointer[string]
+	// audience has this replica's own count as of its last standing, for which the leader asks every compareEvery.
+	audience audience
 
 	mu      sync.Mutex
 	callers map[mtls.Peer]time.Time // of the App, whether or not this replica led
@@ -133,6 +135,7 @@ func (v *vitals) standing() (s standing) {
 			s.Platforms++
 		}
 	}
+	v.audience.own.Store(int64(s.Platforms))
 	return s
 }
 
@@ -149,18 +152,20 @@ func clearlyMore(a, b int) bool { return 20*a > 21*b }
 type streak struct {
 	rounds int
 	last   standing // the peer's
+	own    int      // the platforms that the leader heard then
 }
 
 // next starts again whenever the leader has caught up with the peer's last count. While
-// callers are arriving, a peer that is asked a moment later always hears a few more.
+// callers are arriving, a peer that is asked a moment later always hears a few more. So it does while platforms
+// are still connecting to the leader, which has the least time for their handshakes.
 func (s streak) next(peer, own standing) streak {
 	switch {
 	case !peer.outhears(own):
 		return streak{}
-	case !s.last.outhears(own):
-		return streak{1, peer}
+	case !s.last.outhears(own), !clearlyMore(peer.Gateways, own.Gateways) && own.Platforms > s.own:
+		return streak{1, peer, own.Platforms}
 	}
-	return streak{s.rounds + 1, peer}
+	return streak{s.rounds + 1, peer, own.Platforms}
 }
 
 // serveStanding answers a leader's watchdog. With the query "witnesses" it has the witnesses cosign

@@ -295,3 +295,12 @@ func TestAPeerThatIsOnlyAMomentAheadDoesNotOuthearTheLeader(t *testing.T) {
 		t.Errorf("%d rounds while gateways arrive, %d while the leader misses one of 3, and %d one of 203", arriving.rounds, missed.rounds, nearly.rounds)
 	}
 }
+
+func TestALeaderGivesWayForPlatformsOnlyOnceNoMoreConnectToIt(t *testing.T) {
+	var s streak
+	for round, want := range []int{1, 1, 1, 1, 2, 3} {
+		if s = s.next(standing{Platforms: 5000}, standing{Platforms: 100 * min(round+1, 4)}); s.rounds != want {
+			t.Errorf("after round %d the streak is %d, want %d", round, s.rounds, want)
+		}
+	}
+}

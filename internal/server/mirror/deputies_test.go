@@ -6,15 +6,19 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/testkit/viewtest"
 )
 
 func TestASparingMirrorThatStartsWithAnExpiredViewSoonAsksADeputy(t *testing.T) {
@@ -67,4 +71,52 @@ func (w *world) startSparing(t *testing.T, ahead time.Duration, asked func()) *m
 	t.Cleanup(running.Wait)
 	running.Go(func() { m.Run(t.Context()) })
 	return m
+}
+
+// A roundTrip is an http.RoundTripper.
+type roundTrip func(*http.Request) (*http.Response, error)
+
+func (f roundTrip) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestASparingMirrorAsksNoDeputyInAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet, asked, down := viewtest.NewFleet(10, time.Now()), atomic.Int64{}, atomic.Bool{}
+		log, dir := fleet.Log.Handler(time.Now), t.TempDir()
+		cfg := mirror.Config{TrustRoot: config.Path(filepath.Join(dir, "root.json")), Deputies: []serve.Endpoint{{Addr: "issuer:1"}}}
+		cfg.Logs = []serve.Endpoint{{Addr: "log:1"}, {Addr: "log:2"}, {Addr: "log:3"}}
+		configfile.Save(string(cfg.TrustRoot), fleet.Root)
+		client := &http.Client{Transport: roundTrip(func(r *http.Request) (*http.Response, error) {
+			if down.Load() {
+				return nil, errors.New("no leader")
+			}
+			reply := httptest.NewRecorder()
+			log.ServeHTTP(reply, r)
+			resp := reply.Result()
+			resp.Header.Set("ETag", time.Now().String()) // as fresh cosignatures change it
+			return resp, nil
+		})}
+		env := serve.NewEnv("platform")
+		env.Log = slog.New(slog.DiscardHandler)
+		m, err := mirror.NewSparingWith(cfg, client, &http.Client{Transport: roundTrip(func(*http.Request) (*http.Response, error) {
+			asked.Add(1)
+			return nil, errors.New("no deputy")
+		})}, config.Path(dir), env)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go m.Run(t.Context())
+		for range 10 {
+			time.Sleep(30 * time.Second)
+			down.Store(true)
+			time.Sleep(10 * time.Second)
+			down.Store(false)
+		}
+		if asked.Load() > 0 || m.Latest() == nil {
+			t.Errorf("in ten outages of 10 s it asked a deputy %d times", asked.Load())
+		}
+		down.Store(true)
+		if time.Sleep(time.Minute); asked.Load() == 0 {
+			t.Error("in a long one it asked none")
+		}
+	})
 }

@@ -72,16 +72,17 @@ func (m *Mirror) lacksExpected() bool {
 }
 
 // needsDeputy has a sparing mirror wait out any election, so that thousands do not turn to the deputies at each.
+// The wait counts from the first try that failed, since the last one that succeeded is nearly sparingGap old at the best of times.
 // One whose view has expired, as after its machine was off, does not wait: its platform may be unable to quote a node.
-func (m *Mirror) needsDeputy() bool {
+func (m *Mirror) needsDeputy(failingSince time.Time) bool {
 	s := m.Latest()
-	return m.SinceLog() > sparingGap || s != nil && m.env.Now().Sub(s.Time()) > s.Root().ManifestAge()
+	return time.Since(failingSince) > sparingGap || s != nil && m.env.Now().Sub(s.Time()) > s.Root().ManifestAge()
 }
 
 // followSparingly keeps to one replica for as long as that one has a leader.
 // Once every replica has failed it in turn, and it needs a deputy, it also asks one after each try.
 func (m *Mirror) followSparingly(ctx context.Context) {
-	var warned time.Time
+	var warned, failingSince time.Time
 	failures, deputy := 0, rand.N(1<<16)
 	for i, retry := rand.N(len(m.logs.Load().replicas)), retryDelay; ctx.Err() == nil; {
 		logs := m.logs.Load()
@@ -94,10 +95,13 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 			}
 			return live
 		}
+		if failures == 0 {
+			failingSince = time.Now()
+		}
 		live := ask(logs.replicas[i%len(logs.replicas)]) && !m.logStands()
 		if live {
 			failures = 0
-		} else if i, failures = i+1, failures+1; failures >= len(logs.replicas) && m.needsDeputy() && len(logs.deputies) > 0 {
+		} else if i, failures = i+1, failures+1; failures >= len(logs.replicas) && m.needsDeputy(failingSince) && len(logs.deputies) > 0 {
 			if live = ask(logs.deputies[deputy%len(logs.deputies)]); !live {
 				deputy++
 			}

@@ -4,11 +4,41 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
+	"larchmere.example/blindlot/internal/server/session"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
+
+// LogClient returns the client with which a mirror from New calls the log's replicas.
+func LogClient(id *mtls.Identity) *http.Client {
+	client := id.HTTPClient(mtls.Log)
+	like := func() *http.Transport { return id.Transport(mtls.Peer{Role: mtls.Log}) }
+	client.Transport = logTransport{session.NewTransport(like), like()}
+	return client
+}
+
+// A logTransport calls over sessions, which cost a replica half as much as HTTP/2 does. Only bundles of entries may not fit in one.
+type logTransport struct {
+	sessions *session.Transport
+	bundles  *http.Transport
+}
+
+func (t logTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(r.URL.Path, "/log/tile/entries/") {
+		return t.bundles.RoundTrip(r)
+	}
+	return t.sessions.RoundTrip(r)
+}
+
+// CloseIdleConnections also ends the calls that are under way on sessions.
+func (t logTransport) CloseIdleConnections() {
+	t.sessions.Close()
+	t.bundles.CloseIdleConnections()
+}
 
 // A logList is the log's replicas and deputies, until replaced is closed.
 type logList struct {

@@ -111,7 +111,7 @@ type reply struct {
 // New returns a mirror that starts from what dataDir holds. It adds metrics and
 // a readiness check to env.
 func New(cfg Config, id *mtls.Identity, dataDir config.Path, env serve.Env) (*Mirror, error) {
-	m, err := newMirror(cfg, id.HTTPClient(mtls.Log), id.HTTPClient(mtls.Issuer), dataDir, env)
+	m, err := newMirror(cfg, LogClient(id), id.HTTPClient(mtls.Issuer), dataDir, env)
 	if err == nil {
 		m.keepsHistory = id.Self().Role == mtls.Relay
 	}
@@ -123,6 +123,10 @@ func New(cfg Config, id *mtls.Identity, dataDir config.Path, env serve.Env) (*Mi
 func NewSparing(cfg Config, id *mtls.Identity, logClient *http.Client, dataDir config.Path, env serve.Env) (*Mirror, error) {
 	deputyClient := id.HTTPClient(mtls.Issuer)
 	deputyClient.Transport = id.PatientTransport(mtls.Peer{Role: mtls.Issuer})
+	return newSparing(cfg, logClient, deputyClient, dataDir, env)
+}
+
+func newSparing(cfg Config, logClient, deputyClient *http.Client, dataDir config.Path, env serve.Env) (*Mirror, error) {
 	m, err := newMirror(cfg, logClient, deputyClient, dataDir, env)
 	if err == nil {
 		m.hurry = make(chan struct{}, 1)

@@ -143,3 +143,25 @@ func TestConnectionsThatBeganTogetherAreNotCutOffTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestAShrunkConnectionStillKnowsItsCallerAndCanRemoveIt(t *testing.T) {
+	party := mtlstest.New(t)
+	files := party.Files(mtls.Log, "log")
+	server, err := mtls.New(withRemoved(t, files, nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	config, platform := server.ServerConfig(), mtls.Peer{Role: mtls.Platform, Name: "platform"}
+	conn, err := connect(t, config, party.Identity(platform.Role, platform.Name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	mtls.Shrink(conn.ConnectionState())
+	state := conn.ConnectionState()
+	if state.PeerCertificates[0].Raw != nil || mtls.PeerOf(state) != platform || config.VerifyConnection(state) != nil {
+		t.Errorf("it knows %+v", state.PeerCertificates[0])
+	}
+	if server.Renew(withRemoved(t, files, mtls.Removed{platform: 1})); config.VerifyConnection(state) == nil {
+		t.Error("a removed machine is admitted")
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
 	"net"
 	"net/http"
@@ -73,12 +74,26 @@ func holder(cert *x509.Certificate) Peer {
 	if len(cert.DNSNames) != 2 {
 		return Peer{}
 	}
-	name, role, _ := strings.Cut(strings.TrimSuffix(cert.DNSNames[0], domain), ".")
-	p := Peer{Role(role), name}
-	if !slices.Equal(cert.DNSNames, p.DNSNames()) {
+	name, ofRole, _ := strings.Cut(cert.DNSNames[0], ".")
+	role, inDomain := strings.CutSuffix(ofRole, domain)
+	if name == "" || !inDomain || cert.DNSNames[1] != ofRole {
 		return Peer{}
 	}
-	return p
+	return Peer{Role(role), name}
+}
+
+// Shrink has an accepted connection forget all of its caller's certificate but what HolderOf reads. That counts where a server
+// keeps thousands. It must come before any other goroutine has the state. A server parses each certificate anew, so no other connection is touched.
+func Shrink(state tls.ConnectionState) {
+	if len(state.VerifiedChains) == 0 {
+		return
+	}
+	whole := state.PeerCertificates[0]
+	least := &x509.Certificate{DNSNames: whole.DNSNames, Subject: pkix.Name{OrganizationalUnit: whole.Subject.OrganizationalUnit}}
+	state.PeerCertificates[0] = least
+	for _, chain := range state.VerifiedChains {
+		chain[0] = least
+	}
 }
 
 // DNSNames returns the names in the peer's certificate.

@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"slices"
 
@@ -19,10 +20,16 @@ func Links(ctx context.Context, addr string, config *tls.Config, h http.Handler,
 	if err != nil {
 		return err
 	}
+	return LinksOn(ctx, l, config, h, accept)
+}
+
+// LinksOn is Links on a listener from sock.Listen, which it closes.
+func LinksOn(ctx context.Context, l net.Listener, config *tls.Config, h http.Handler, accept func(*tls.Conn)) error {
 	defer l.Close()
 	web := sock.NewHandoff(l.Addr())
 	go sock.Serve(ctx, l, link.ServerConfig(config, "h2", "http/1.1"), func(conn *tls.Conn) {
 		if slices.Contains(link.Names(config), conn.ConnectionState().NegotiatedProtocol) {
+			mtls.Shrink(conn.ConnectionState())
 			defer mtls.Recheck(ctx, conn, config)()
 			accept(conn)
 		} else {

@@ -10,11 +10,15 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"runtime"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/economy"
 	"larchmere.example/blindlot/internal/server/link/sock"
+	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -33,6 +37,22 @@ type Server struct {
 	Handler http.Handler
 	// Attend returns what takes one caller's notices.
 	Attend func(*Caller) Listener
+	// Yield is for a server whose other work is more urgent than its thousands of callers. Each role's messages then take turns with that work.
+	Yield bool
+
+	turnstiles sync.Map // a turnstile for each mtls.Role
+}
+
+// A turnstile lets goroutines through one at a time, each after all others that are ready to run. Go runs those in order, so without
+// it a server that is short of CPU would put each step of its other work behind the messages of a whole fleet.
+type turnstile chan struct{}
+
+func (t turnstile) pass() {
+	if t != nil {
+		t <- struct{}{}
+		runtime.Gosched()
+		<-t
+	}
 }
 
 // A Listener takes the notices of one session.
@@ -52,11 +72,19 @@ type Caller struct {
 	listener Listener
 	running  chan struct{} // has a place for each call that may run
 	release  func() bool
+	// turnstile is nil unless the server yields. reading is set from before a message leaves the kernel until it has been taken.
+	turnstile turnstile
+	reading   atomic.Bool
 }
 
 // Accept takes a connection from package sock whose ends agreed on Protocol, and serves it in the background until it or ctx ends.
 func (s *Server) Accept(ctx context.Context, conn *tls.Conn) {
 	c := &Caller{wire: newWire(conn), server: s, ctx: ctx, state: conn.ConnectionState(), running: make(chan struct{}, maxCalls)}
+	if s.Yield {
+		t, _ := s.turnstiles.LoadOrStore(mtls.PeerOf(c.state).Role, make(turnstile, 1))
+		c.turnstile = t.(turnstile)
+	}
+	c.reading.Store(true) // A message may have come with the handshake.
 	c.listener, c.release = s.Attend(c), context.AfterFunc(ctx, c.abort)
 	c.serve()
 }
@@ -67,6 +95,9 @@ func (c *Caller) TLS() *tls.ConnectionState { return &c.state }
 // Notify sends a notice. If that fails, the session ends.
 func (c *Caller) Notify(notice []byte) { _ = c.send(frame{kind: frameNotice, payload: notice}, nil) }
 
+// Unread reports whether a message has reached this machine and has yet to be taken. If so, the caller's silence is the server's own doing.
+func (c *Caller) Unread() bool { return sock.Under(c.conn).Unread() || c.reading.Load() }
+
 // serve takes the messages that crypto/tls has read already, and leaves the next to a new goroutine. That waits
 // on the smallest stack, where this one would keep four times as much, all of which each collection of garbage scans.
 func (c *Caller) serve() {
@@ -76,6 +107,7 @@ func (c *Caller) serve() {
 		kind, err := readKind(c.conn)
 		_ = socket.SetReadDeadline(time.Now().Add(idleTime)) // If either fails, so does the next read.
 		if errors.Is(err, os.ErrDeadlineExceeded) {
+			c.reading.Store(false)
 			go c.await()
 			return
 		}
@@ -87,7 +119,8 @@ func (c *Caller) serve() {
 }
 
 func (c *Caller) await() {
-	sock.Under(c.conn).AwaitReadable()
+	c.reading.Store(sock.Under(c.conn).AwaitReadable())
+	c.turnstile.pass()
 	economy.GrowStack()
 	if kind, err := readKind(c.conn); err != nil || c.take(kind) != nil {
 		c.end()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -62,7 +63,7 @@ func (p *pair) start(withSessions bool) (stop func()) {
 		}
 		return nil
 	}
-	sessions := &session.Server{Admit: admit, Handler: p.handler, Attend: func(c *session.Caller) session.Listener { return echo{c} }}
+	sessions := &session.Server{Admit: admit, Handler: p.handler, Yield: true, Attend: func(c *session.Caller) session.Listener { return echo{c} }}
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		if !withSessions {
@@ -271,4 +272,37 @@ func TestAHandlerThatPanicsEndsOnlyItsSession(t *testing.T) {
 			t.Error("afterwards:", err)
 		}
 	})
+}
+
+// A held is a listener that takes each notice only when it is told to.
+type held struct{ take chan struct{} }
+
+func (held) Leave() {}
+
+func (h held) Hear([]byte) error {
+	h.take <- struct{}{}
+	<-h.take
+	return nil
+}
+
+func TestAMessageIsUnreadUntilItHasBeenTaken(t *testing.T) {
+	p, listener, callers := newPair(t, nil), held{make(chan struct{})}, make(chan *session.Caller, 1)
+	config := p.party.Identity(mtls.Log, "log").ServerConfig()
+	config.NextProtos = []string{session.Protocol}
+	sessions := &session.Server{Admit: config.VerifyConnection, Attend: func(c *session.Caller) session.Listener { callers <- c; return listener }}
+	go serve.Links(t.Context(), p.addr, config, nil, func(conn *tls.Conn) { sessions.Accept(t.Context(), conn) })
+	for _, err := p.Connect(t.Context(), p.addr); err != nil; _, err = p.Connect(t.Context(), p.addr) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	caller := <-callers
+	for round := range 10 {
+		for caller.Unread() {
+			time.Sleep(time.Millisecond)
+		}
+		p.client().Notify([]byte("hello"), time.Minute)
+		if <-listener.take; !caller.Unread() && runtime.GOOS == "linux" {
+			t.Errorf("notice %d counts as taken", round)
+		}
+		listener.take <- struct{}{}
+	}
 }

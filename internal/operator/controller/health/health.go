@@ -47,10 +47,10 @@ func Interval(seats int) time.Duration {
 	return min(max(api.LeastInterval, time.Duration(seats)*time.Millisecond), api.LongestInterval)
 }
 
-// A Seat is the verdict on one seat. The zero Seat is one of which nothing is known.
+// A Seat is the verdict on one seat.
 type Seat struct {
-	// SeatHealth and Zone are its platform's last word.
-	api.SeatHealth
+	// SeatHealth and Zone are its platform's last word. The former is never nil and never changed, so verdicts share it.
+	*api.SeatHealth
 	Zone string
 	// Heard says that this word is recent. Silent says that the platform has said nothing for
 	// a time in which most others were heard.
@@ -72,6 +72,9 @@ type Seat struct {
 	Missed    bool
 	MissedFor time.Duration
 }
+
+// unknown is the verdict on a seat of which nothing is known.
+var unknown = Seat{SeatHealth: &api.SeatHealth{}}
 
 // Up reports whether the seat is known to answer.
 func (s Seat) Up() bool { return s.Heard && s.Ready && s.Reach == Reached }
@@ -100,7 +103,7 @@ func (p *Picture) Seat(i int) Seat {
 	if i < len(p.Seats) {
 		return p.Seats[i]
 	}
-	return Seat{}
+	return unknown
 }
 
 // A Table gathers what the fleet says. It is not safe for concurrent use.
@@ -137,8 +140,10 @@ type trend struct {
 }
 
 type record struct {
-	api.SeatHealth
+	*api.SeatHealth // as in Seat
+
 	platform, zone string
+	session        Session
 	port           uint16
 	offeredAt      time.Time // when Source last named its platform
 	certified      bool      // the platform's certificate lists this seat
@@ -167,6 +172,14 @@ type Platform struct {
 	Name string
 	// Serves is nil if the certificate lists no seats, as those of the first release did not.
 	Serves func(seat uint32) bool
+	// Session is nil if the heartbeat came as a request.
+	Session Session
+}
+
+// A Session is what a platform's heartbeats come over.
+type Session interface {
+	// Unread reports whether a message has arrived that the leader has yet to take.
+	Unread() bool
 }
 
 // Heartbeat notes what a platform says of its own seats, and ignores the rest. A platform whose
@@ -186,7 +199,7 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 			h.Guest = nil
 		}
 		t.notePlace(r, api.Place{Seat: h.Seat, Addr: h.Addr, Zone: beat.Zone})
-		if isNews(r.SeatHealth, h) || t.overdue(now, r) {
+		if isNews(r.SeatHealth, &h) || t.overdue(now, r) {
 			t.stirred = later(now, t.stirred)
 			clear(t.doubts)
 		}
@@ -199,8 +212,8 @@ func (t *Table) Heartbeat(now time.Time, from Platform, beat api.Heartbeat) {
 		if !r.heardAt.IsZero() && !t.heard(now, r) {
 			r.returns++
 		}
-		r.SeatHealth, r.platform, r.zone, r.certified = h, from.Name, beat.Zone, certified
-		r.port, r.heardAt, r.awakeAt, r.quiet = beat.Port, now, t.awake, 0
+		r.SeatHealth, r.platform, r.zone, r.certified = &h, from.Name, beat.Zone, certified
+		r.session, r.port, r.heardAt, r.awakeAt, r.quiet = from.Session, beat.Port, now, t.awake, 0
 	}
 }
 

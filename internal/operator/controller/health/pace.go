@@ -30,7 +30,7 @@ func (t *Table) Due(now time.Time) bool {
 }
 
 // isNews reports whether a seat's heartbeat differs from its last in a way that the planner should act on at once.
-func isNews(last, next api.SeatHealth) bool {
+func isNews(last, next *api.SeatHealth) bool {
 	return last.Running != next.Running || last.Ready != next.Ready || last.Crashes != next.Crashes ||
 		last.Fetching != next.Fetching || last.Finishing != next.Finishing || last.Standby != next.Standby
 }

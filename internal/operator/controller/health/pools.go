@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -15,7 +16,7 @@ func (t *Table) JudgePools(now time.Time, listed []bool, pools map[string][]atte
 		t.all = manifest.FirstSeats(len(listed))
 	}
 	for len(t.seats) < len(listed) {
-		t.seats = append(t.seats, record{awakeAt: t.awake, since: now})
+		t.seats = append(t.seats, record{SeatHealth: unknown.SeatHealth, awakeAt: t.awake, since: now})
 	}
 	// A leader that was itself paused has heard nothing meanwhile.
 	elapsed := min(now.Sub(t.judged), max(api.LeastInterval, 2*t.restGap()))
@@ -41,7 +42,7 @@ func (t *Table) JudgePools(now time.Time, listed []bool, pools map[string][]atte
 
 func (p *Picture) add(name string, seats []attest.Seat, pool *Picture, size int) {
 	if p.Seats == nil {
-		p.Seats = make([]Seat, size)
+		p.Seats = slices.Repeat([]Seat{unknown}, size)
 	}
 	for i, seat := range seats {
 		p.Seats[seat] = pool.Seats[i]

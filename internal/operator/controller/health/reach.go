@@ -280,7 +280,11 @@ func (t *Table) suspect(now time.Time, seats []attest.Seat, listed []bool, j jur
 	// Every gateway pings every suspect. A lost zone shows in a sample of the late ones, and is then suspect as a whole.
 	t.rounds++
 	for step, i := (len(late)+mostLate-1)/mostLate, 0; i < len(late); i += step {
-		suspects = append(suspects, late[(i+t.rounds)%len(late)])
+		// A heartbeat that waits to be read, as after a pause of the leader, is not late.
+		seat := late[(i+t.rounds)%len(late)]
+		if s := t.seats[seat].session; s == nil || !s.Unread() {
+			suspects = append(suspects, seat)
+		}
 	}
 	return suspects
 }

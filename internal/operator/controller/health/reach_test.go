@@ -120,3 +120,24 @@ func TestOnlyASeatThatAGatewayHasLostIsDoubted(t *testing.T) {
 		t.Errorf("only %v of the zone are doubted once it has lost two", doubts)
 	}
 }
+
+type mockSession bool
+
+func (unread *mockSession) Unread() bool { return bool(*unread) }
+
+func TestALeaderThatWasPausedDoubtsNoSeatWhoseHeartbeatLiesUnread(t *testing.T) {
+	now, listed, all := time.Now(), []bool{true, true}, manifest.FirstSeats(2)
+	table, unread := New(now), []mockSession{true, false}
+	table.Judge(now, listed)
+	for seat := range attest.Seat(2) {
+		table.Heartbeat(now, Platform{Session: &unread[seat]}, api.Heartbeat{Seats: []api.SeatHealth{{Seat: seat, Ready: true}}})
+	}
+	now = now.Add(1500 * time.Millisecond)
+	for range 3 { // however long it takes to catch up
+		now = now.Add(LeastGap)
+		table.Judge(now, listed)
+		if got := table.Report(now, Gateway{Name: "gateway"}, api.Report{Reached: all}).Seats; got != manifest.NewRoster(1) {
+			t.Errorf("it doubts %v", got)
+		}
+	}
+}

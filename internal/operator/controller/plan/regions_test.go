@@ -20,10 +20,10 @@ func TestADeadPoolClosesOnlyWhileAnotherRegionCanAnswerForIt(t *testing.T) {
 		{Models: []string{"vision"}, Region: "eu", Roster: manifest.NewRoster(10, 11)},
 	}}
 	verdicts := map[rune]health.Seat{
-		'+': {SeatHealth: api.SeatHealth{Ready: true}, Heard: true, Reach: health.Reached},
-		'-': {Reach: health.Lost, For: time.Second},
-		'x': {Reach: health.Lost, For: closeAfter},
-		'?': {For: time.Hour},
+		'+': {SeatHealth: &api.SeatHealth{Ready: true}, Heard: true, Reach: health.Reached},
+		'-': {SeatHealth: &api.SeatHealth{}, Reach: health.Lost, For: time.Second},
+		'x': {SeatHealth: &api.SeatHealth{}, Reach: health.Lost, For: closeAfter},
+		'?': {SeatHealth: &api.SeatHealth{}, For: time.Hour},
 	}
 	for _, step := range []struct {
 		what, seats string
@@ -56,7 +56,7 @@ func TestAPoolWhoseGatewaysAreDownKeepsItsTrial(t *testing.T) {
 		picture := new(health.Picture)
 		for _, s := range w.fleet.Seats {
 			ready := api.SeatHealth{Ready: true, Running: w.fleet.Measurement(s.Release)}
-			picture.Seats = append(picture.Seats, health.Seat{SeatHealth: ready, Heard: true, Reach: health.Lost, For: down})
+			picture.Seats = append(picture.Seats, health.Seat{SeatHealth: &ready, Heard: true, Reach: health.Lost, For: down})
 		}
 		return picture
 	}

@@ -26,6 +26,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -48,6 +49,7 @@ const (
 	heartbeatTicks   = 2
 	leaseTicks       = 12 // of silence, before a follower gives up on its leader
 	jitterTicks      = 6  // the most that it then waits before it campaigns
+	yieldTicks       = 8  // and so many more if it yields, so that any other has had its try
 	checkQuorumTicks = 20
 	shunTicks        = 4
 	snapshotTicks    = 20 // before a snapshot is sent again
@@ -92,6 +94,7 @@ type Core struct {
 	cosignedAt Position        // while the log ended here
 
 	silence, timeout int // ticks since a leader was heard, and until a campaign
+	yields           bool
 
 	outdated ID // the last peer that was heard from a restore that this log has outrun
 
@@ -211,11 +214,14 @@ func (c *Core) Tick() {
 	if c.silence++; c.silence >= leaseTicks {
 		must(c.node.ForgetLeader())
 	}
-	if c.silence >= c.timeout && c.caughtUp {
+	if c.silence >= c.timeout && c.caughtUp && (!c.yields || c.silence >= c.timeout+yieldTicks) {
 		c.restartTimer(leaseTicks / 2)
 		must(c.node.Campaign())
 	}
 }
+
+// Yield says whether a peer would lead better. The replica then campaigns only after that one has had time to.
+func (c *Core) Yield(yields bool) { c.yields = yields }
 
 // retrySnapshots ends Raft's wait for a snapshot that went unanswered.
 func (c *Core) retrySnapshots() {
@@ -298,15 +304,18 @@ func (c *Core) Compact(state []byte) {
 }
 
 // Resign asks an up-to-date follower to take over, and reports whether there
-// is one to ask.
-func (c *Core) Resign() bool {
+// is one to ask. Among equals it passes over the unready.
+func (c *Core) Resign(unready ...ID) bool {
 	if c.Status().Leader != c.cfg.ID {
 		return false
 	}
 	var best tracker.Progress
 	var heir uint64
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		if ID(id) != c.cfg.ID && (pr.Match > best.Match || pr.Match == best.Match && pr.RecentActive) {
+		asGood := pr.Match == best.Match && pr.RecentActive == best.RecentActive && heir != raft.None
+		switch {
+		case ID(id) == c.cfg.ID, asGood && slices.Contains(unready, ID(id)):
+		case pr.Match > best.Match, pr.Match == best.Match && pr.RecentActive, asGood:
 			best, heir = pr, id
 		}
 	})

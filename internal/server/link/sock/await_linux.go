@@ -8,9 +8,10 @@ import (
 
 // AwaitReadable returns once a Read would not wait, or sooner. It needs far less stack than
 // a Read through crypto/tls, which matters to a server with thousands of idle connections.
-func (c *Conn) AwaitReadable() {
+// It reports false if it cannot wait.
+func (c *Conn) AwaitReadable() bool {
 	if c.simulated != nil {
-		return
+		return false
 	}
 	woken := false
 	_ = c.raw.Read(func(fd uintptr) bool { // the next Read meets the same error
@@ -22,4 +23,5 @@ func (c *Conn) AwaitReadable() {
 		_, err := transfer(unix.SYS_RECVFROM, fd, first[:], unix.MSG_PEEK)
 		return err != syscall.EAGAIN //nolint:errorlint // It is a bare Errno, and errors.Is needs more stack.
 	})
+	return true
 }

@@ -3,4 +3,4 @@
 package sock
 
 // AwaitReadable returns at once on this system, and leaves the wait to Read.
-func (*Conn) AwaitReadable() {}
+func (*Conn) AwaitReadable() bool { return false }
