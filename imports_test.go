@@ -31,7 +31,7 @@ var mayImport = map[string]string{
 // The phone links no server code, no private key's arithmetic and no metrics.
 const phoneLinks = `. base/ phone/ verify/
 	wire/bhttp/framed wire/chat wire/chunk wire/codec wire/envelope/layout wire/exchange/asks wire/handshake wire/joint/viewask wire/ohttp/encap wire/outer
-	wire/photo wire/phrases wire/problem wire/refusal wire/stream wire/timing wire/token wire/token/modn wire/varint
+	wire/photo wire/problem wire/refusal wire/stream wire/timing wire/token wire/token/modn wire/varint
 	filippo.io/bigmod github.com/go-json-experiment/json github.com/gofrs/flock github.com/quic-go/quic-go
 	golang.org/x/crypto golang.org/x/mod golang.org/x/net golang.org/x/sys`
 
@@ -46,7 +46,7 @@ var mayLink = map[string]string{
 	"./cmd/blindlot-node": `base/ node node/ verify/nodeid
 		server/datagram server/dial server/economy server/link server/link/sock server/mtls server/pace server/respond
 		wire/bhttp wire/bhttp/framed wire/chat wire/chunk wire/envelope wire/envelope/ wire/launch wire/nodestate
-		wire/outer wire/photo wire/phrases wire/problem wire/problem/outgoing wire/stream wire/timing wire/timing/servertiming wire/transcription wire/varint
+		wire/outer wire/photo wire/problem wire/problem/outgoing wire/stream wire/timing wire/timing/servertiming wire/transcription wire/varint
 		github.com/go-json-experiment/json golang.org/x/crypto golang.org/x/sys`,
 	// The relay links nothing that can open a question or read a token.
 	"./cmd/blindlot-relay": `base/ relay relay/ server/ verify/

@@ -26,10 +26,8 @@ import (
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/chat"
-	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/exchange"
 	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/phrases"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -179,9 +177,6 @@ func (p *Phone) prepare(ctx context.Context, plans []call.Plan, deadline time.Ti
 // Ask sends a question, and passes its answer to deliver, on the loop, as it comes. An error from deliver ends it.
 func (p *Phone) Ask(ctx context.Context, q client.Question, deliver func([]byte) error) error {
 	spec := question.Call{MaxAttempts: q.MaxAttempts}
-	if q.Chat {
-		deliver = expanding(deliver)
-	}
 	return p.await(ctx, func(r *run, done func(error)) (claim *call.Update) {
 		r.asking, r.deliver, r.waitingSince = true, deliver, r.now().Steady
 		if deadline, ok := ctx.Deadline(); ok {
@@ -195,24 +190,11 @@ func (p *Phone) Ask(ctx context.Context, q client.Question, deliver func([]byte)
 	})
 }
 
-// expanding writes out the phrases of a chat's events before it delivers them, as the client does.
-func expanding(deliver func([]byte) error) func([]byte) error {
-	var expander phrases.Expander
-	return func(rest []byte) (err error) {
-		for len(rest) > 0 && err == nil {
-			var events []byte
-			events, rest = expander.Expand(rest)
-			err = deliver(events)
-		}
-		return err
-	}
-}
-
 var (
 	askHead  = &bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: exchange.AskPath}
 	chatHead = &bhttp.Request{
 		Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: chat.Path,
-		Header: bhttp.Fields{{Name: "content-type", Value: chat.JSONType}, {Name: envelope.PhrasesField, Value: "AQ"}},
+		Header: bhttp.Fields{{Name: "content-type", Value: chat.JSONType}},
 	}
 )
 

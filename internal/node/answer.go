@@ -49,7 +49,7 @@ type answer struct {
 	head    bhttp.Response
 	fields  bhttp.Fields // the node's own, which follow the engine's in the head
 	pending []byte
-	padding int // the least that it counts for
+	padding Padding
 	next    func([]byte) ([]byte, bool)
 
 	sealed   bool // some chunk has been made, if only of padding
@@ -108,10 +108,10 @@ func (a *answer) write(p []byte, last bool) error {
 }
 
 // pad is Question.Pad.
-func (a *answer) pad(n int) {
+func (a *answer) pad(frame, tokens int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.padding = min(a.padding+n, bulk)
+	a.padding.Add(frame, tokens)
 }
 
 func (a *answer) farAhead() bool { return a.chunks.Unread() >= maxUnread }
@@ -184,7 +184,7 @@ func (a *answer) sealProblem(cause *problem.Error) {
 	a.flush(nil, outgoing.Body(cause))
 }
 
-// flush seals what is pending, and then p, as one padded flush.
+// flush seals what is pending, and then p, as one padded flush. What the answer's padding has no room for stays pending.
 func (a *answer) flush(b *link.Batch, p []byte) {
 	if a.next != nil && !a.pull() {
 		a.fail(b, errEngine.Code)
@@ -201,17 +201,19 @@ func (a *answer) flush(b *link.Batch, p []byte) {
 		plain.B = a.head.AppendHead(plain.B, bhttp.Indeterminate)
 		a.started = true
 	}
-	head := len(plain.B)
-	plain.B = bhttp.AppendContent(plain.B, p, a.finished)
-	if a.padding > 0 && len(p) > 0 {
-		a.chunks.Pad(max(head+a.padding-len(plain.B), 0))
-		a.padding = 0
+	room, taken := 0, len(p)
+	if a.padding.inUse() && len(p) < bulk {
+		room, taken = a.padding.Next(len(plain.B), len(p), a.finished)
+	}
+	if plain.B = bhttp.AppendContent(plain.B, p[:taken], a.finished); room > len(plain.B) {
+		a.chunks.Pad(room - len(plain.B))
 	}
 	a.seal(b, plain.B, a.finished)
 	clear(plain.B)
 	plain.Free()
-	clear(a.pending)
-	a.pending = a.pending[:0]
+	sent := a.pending
+	a.pending = append(sent[:0], p[taken:]...)
+	clear(sent[min(len(a.pending), len(sent)):])
 	if a.finished {
 		a.end()
 	} else if first {
@@ -244,7 +246,7 @@ func (a *answer) fail(b *link.Batch, cause problem.Code) {
 		return
 	}
 	a.next, a.finished = nil, false
-	if len(a.pending) > 0 {
+	for len(a.pending) > 0 {
 		a.flush(b, nil)
 	}
 	a.chunks.Fail(cause, time.Now())

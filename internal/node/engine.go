@@ -55,12 +55,10 @@ type Question struct {
 	// Chat is the secret of the question's chat, or zero. Only questions with the same one may share a model's cache.
 	Chat [32]byte
 
-	// Phrases says that the phone expands package phrases in a stream of events.
-	Phrases bool
 	// NextTick returns about when the answer first ticks after some time. It is nil outside a node.
 	NextTick func(after time.Time) time.Time
-	// Pad adds n bytes to the least that the next flush's output counts for when it is padded. It is nil outside a node.
-	Pad func(n int)
+	// Pad is [Padding.Add] for the event that the engine writes next. The sizes of flushes then follow those calls, and not the output. It is nil outside a node.
+	Pad func(frame, tokens int)
 
 	lease *lease // nil outside a node
 }

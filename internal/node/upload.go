@@ -45,10 +45,9 @@ type upload struct {
 	charged int
 
 	// Once the envelope has ended, turn has what its fields tell the node, and header the fields for the engine.
-	turn    envelope.Turn
-	linger  time.Duration
-	phrases bool
-	header  bhttp.Fields
+	turn   envelope.Turn
+	linger time.Duration
+	header bhttp.Fields
 }
 
 // newUpload prepares for the envelope that begins with start, and for which the token with
@@ -100,7 +99,6 @@ func (u *upload) add(p []byte, last bool) error {
 	if u.linger, err = unpack.Linger(u.decoder.Request.Header); err != nil {
 		return err
 	}
-	u.phrases = u.decoder.Request.Header.Get(envelope.PhrasesField) != ""
 	u.turn, u.header, err = unpack.ParseTurn(u.decoder.Request.Header)
 	if named := len(u.parts()); named < len(u.turn.Parts) || named < u.turn.HistoryParts {
 		return errPartsNamed
@@ -189,7 +187,7 @@ func (u *upload) insert(parts []unpack.Part) error {
 func (u *upload) question() *Question {
 	u.join()
 	head := u.decoder.Request
-	q := &Question{Method: head.Method, Path: head.Path, Body: u.body, Token: u.token, Key: u.key.ID(), Chat: u.turn.Chat, Phrases: u.phrases}
+	q := &Question{Method: head.Method, Path: head.Path, Body: u.body, Token: u.token, Key: u.key.ID(), Chat: u.turn.Chat}
 	if len(u.header) > 0 {
 		q.Header = make(http.Header, len(u.header))
 		for _, f := range u.header {

@@ -61,7 +61,7 @@ func (e Engine) chat(ctx context.Context, q *node.Question, a node.Answer) error
 		if !r.StreamOptions.IncludeUsage {
 			usage = nil
 		}
-		return streamChat(a, events.NewWriter(answer, q.Phrases), text, usage)
+		return streamChat(a, events.NewWriter(answer), text, usage)
 	}
 	answer.Object, answer.Usage = "chat.completion", usage
 	answer.Choices = chat.List[chat.Choice]{{Message: &chat.Output{Role: chat.Assistant, Content: &text}, FinishReason: new("stop")}}

@@ -47,17 +47,11 @@ func (r *textReply) finish(e *ending) error {
 
 // An eventReply streams a chat. Its finish reason leaves last, so that no SDK takes a failed answer for a finished one.
 type eventReply struct {
-	out                node.Answer
-	withUsage, phrases bool
-	events             *events.Writer // nil until the first event
-	padding            func(n int)    // the question's Pad
-	buffer             []byte
-}
-
-func (r *eventReply) pad(weight int) {
-	if r.padding != nil {
-		r.padding(weight)
-	}
+	out       node.Answer
+	withUsage bool
+	events    *events.Writer          // nil until the first event
+	padding   func(frame, tokens int) // the question's Pad
+	buffer    []byte
 }
 
 // begin returns the first event's role, and otherwise nothing.
@@ -65,7 +59,7 @@ func (r *eventReply) begin(e *ending) string {
 	if r.events != nil {
 		return ""
 	}
-	r.events = events.NewWriter(e.head, r.phrases)
+	r.events = events.NewWriter(e.head)
 	r.out.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.StreamType}})
 	return chat.Assistant
 }
@@ -73,27 +67,18 @@ func (r *eventReply) begin(e *ending) string {
 func (r *eventReply) add(choice chat.Choice, e *ending) error {
 	delta, tokens := choice.Output(), e.unsent
 	delta.Role, r.buffer, e.unsent = r.begin(e), r.buffer[:0], 0
-	weight := r.events.Weight(tokens)
-	switch opening := (chat.Choice{Delta: &chat.Output{Role: delta.Role}}); {
-	case delta.Role == "":
-	case choice.Logprobs != nil: // OpenAI's SDK for JavaScript would count the first event's log probabilities twice
-		r.buffer, delta.Role = r.events.AppendChoice(r.buffer, opening), ""
-	case r.phrases && (len(delta.ToolCalls) > 0 || delta.FunctionCall != nil): // The least room cannot hide a call's ID and name beside the answer's head, so they wait a tick.
-		if err := r.write(r.events.AppendChoice(nil, opening), weight); err != nil {
-			return err
-		}
-		delta.Role, weight = "", 0
+	frame := r.events.Frame()
+	if delta.Role != "" && choice.Logprobs != nil { // OpenAI's SDK for JavaScript would count the first event's log probabilities twice
+		r.buffer, delta.Role = r.events.AppendChoice(r.buffer, chat.Choice{Delta: &chat.Output{Role: delta.Role}}), ""
 	}
 	r.buffer = r.events.AppendChoice(r.buffer, chat.Choice{Delta: &delta, Logprobs: choice.Logprobs})
 	if choice.Logprobs != nil { // These have no usual size. They weigh as they did when each token had an event.
-		weight = len(r.buffer) + tokens*r.events.Frame()
+		frame, tokens = len(r.buffer)+tokens*frame, 0
 	}
-	return r.write(r.buffer, weight)
-}
-
-func (r *eventReply) write(events []byte, weight int) error {
-	r.pad(weight)
-	_, err := r.out.Write(events)
+	if r.padding != nil {
+		r.padding(frame, tokens)
+	}
+	_, err := r.out.Write(r.buffer)
 	return err
 }
 
@@ -104,9 +89,7 @@ func (r *eventReply) finish(e *ending) error {
 	if !r.withUsage {
 		usage = nil
 	}
-	end := r.events.AppendEnd(r.events.AppendChoice(nil, chat.Choice{Delta: delta, FinishReason: &e.reason}), usage)
-	r.pad(len(end))
-	return r.out.Finish(end)
+	return r.out.Finish(r.events.AppendEnd(r.events.AppendChoice(nil, chat.Choice{Delta: delta, FinishReason: &e.reason}), usage))
 }
 
 // A wholeReply sends a chat that the app did not ask to have streamed, once it has ended.

@@ -19,62 +19,67 @@ import (
 // flushes pads an answer as a node does: its first output at once, with all the fields that a node adds, and then what each tick has brought.
 type flushes struct {
 	node.Answer
-	pending []byte
-	weight  int
+	node.Padding
+	pending int
 	rooms   []int
+	// waited is the most output that a flush has left for the next.
+	waited int
 }
 
 func (f *flushes) WriteHeader(int, http.Header) {}
 
 func (f *flushes) Write(p []byte) (int, error) {
-	if f.pending = append(f.pending, p...); f.rooms == nil {
+	if f.pending += len(p); f.rooms == nil {
 		f.tick(false)
 	}
 	return len(p), nil
 }
 
 func (f *flushes) Finish(p []byte) error {
-	f.pending = append(f.pending, p...)
+	f.pending += len(p)
 	f.tick(true)
 	return nil
 }
 
 func (f *flushes) tick(last bool) {
-	size, least := max(len(bhttp.AppendContent(nil, f.pending, last)), f.weight), 256
+	var plain []byte
 	if f.rooms == nil {
 		head := bhttp.Response{Status: 200, Header: bhttp.Fields{{Name: "content-type", Value: chat.StreamType}, {Name: envelope.KeptField, Value: envelope.Kept{}.String()}}}
-		size += len(head.AppendHead(nil, bhttp.Indeterminate))
-	} else {
-		least = f.rooms[len(f.rooms)-1]
+		plain = head.AppendHead(nil, bhttp.Indeterminate)
 	}
-	f.pending, f.weight, f.rooms = nil, 0, append(f.rooms, layout.Bucket(size, least))
+	room, taken := f.Next(len(plain), f.pending, last)
+	f.pending -= taken
+	f.waited = max(f.waited, f.pending)
+	f.rooms = append(f.rooms, layout.Bucket(len(bhttp.AppendContent(plain, make([]byte, taken), last)), room))
 }
 
-// roomsOf returns the room of each flush of an answer that has one token, and then so many in each tick.
-func roomsOf(t *testing.T, s *standIn, model string, phrases bool, perTick int, delta func(first bool) string) []int {
+const sizedTicks = 12
+
+// flushesOf plays an answer that has one token, and then so many in each tick.
+func flushesOf(t *testing.T, s *standIn, model, reason string, perTick int, delta func(tick int) string) *flushes {
 	out := new(flushes)
-	event := func(first bool) string {
-		return fmt.Sprintf(`data: {"id":"chatcmpl-%032d","created":1800000000,"model":%q,"choices":[{"delta":%s}]}`+"\n\n", 0, model, delta(first))
+	event := func(tick int) string {
+		return fmt.Sprintf(`data: {"id":"chatcmpl-%032d","created":1800000000,"model":%q,"choices":[{"delta":%s}]}`+"\n\n", 0, model, delta(tick))
 	}
 	s.answer = func(w http.ResponseWriter, _ *http.Request, _ string) {
-		send(w, event(true))
-		for tick := range 6 {
-			if synctest.Wait(); tick > 0 {
+		send(w, event(0))
+		for tick := 1; tick <= sizedTicks; tick++ {
+			if synctest.Wait(); tick > 1 {
 				out.tick(false)
 			}
 			var events strings.Builder
 			for range perTick {
-				events.WriteString(event(false))
+				events.WriteString(event(tick))
 			}
 			send(w, events.String())
 		}
-		send(w, ended("length")+done)
+		send(w, ended(reason)+done)
 	}
-	q := &node.Question{Method: "POST", Path: chat.Path, Body: []byte(chatOf("q", `"stream":true`)), Phrases: phrases, Pad: func(n int) { out.weight += n }}
+	q := &node.Question{Method: "POST", Path: chat.Path, Body: []byte(chatOf("q", `"stream":true`)), Pad: out.Add}
 	if err := s.Answer(t.Context(), q, out); err != nil {
 		t.Fatal(err)
 	}
-	return out.rooms
+	return out
 }
 
 func TestSizesShowNeitherAnAnswersScriptNorThatItIsACall(t *testing.T) {
@@ -84,26 +89,31 @@ func TestSizesShowNeitherAnAnswersScriptNorThatItIsACall(t *testing.T) {
 			return `{"` + map[bool]string{true: "content", false: "reasoning_content"}[first] + `":"` + text + `"}`
 		},
 		"a call": func(text string, first bool) string {
-			text = text[:min(len(text), 9)] // Beside a long name, the least room holds 16 tokens of that size.
 			name := map[bool]string{true: `"name":"record_a_medicine_and_its_usual_dose",`}[first]
 			return `{"tool_calls":[{"index":0,"function":{` + name + `"arguments":"` + text + `"}}]}`
 		},
 	}
+	scripts := map[string]func(tick int) string{
+		"English": func(int) string { return strings.Repeat("a", 1+rand.N(8)) },
+		"Hindi":   func(int) string { return strings.Repeat("द", 2+rand.N(4)) },
+		"a table": func(tick int) string { return strings.Repeat("-", max(1, map[int]int{0: 64, 2: 64}[tick])) },
+	}
 	simulate(t, func(t *testing.T, s *standIn) {
 		for _, model := range []string{"m", "meta-llama/Llama-3.1-8B-Instruct"} {
-			for _, phrases := range []bool{false, true} {
-				// A tick of over 40 tokens takes several reads, and so several events. Without phrases their frames count.
-				for perTick := 1; perTick <= 40 || phrases && perTick <= 130; perTick += 1 + perTick/8 {
-					var want []int
-					for kind, delta := range kinds {
-						for _, letter := range []string{"a", "द"} {
-							got := roomsOf(t, s, model, phrases, perTick, func(first bool) string { return delta(strings.Repeat(letter, 2+rand.N(3)), first) })
-							if want == nil {
-								want = got
-							}
-							if !slices.Equal(got, want) || phrases && perTick <= 16 && got[len(got)-2] != 256 {
-								t.Fatalf("%s of %s in %q, at %d tokens a tick and phrases %v, has the rooms %v, and another answer %v", kind, model, letter, perTick, phrases, got, want)
-							}
+			for perTick := 1; perTick <= 130; perTick += 1 + perTick/8 {
+				var want []int
+				for kind, delta := range kinds {
+					for script, token := range scripts {
+						reason := []string{"length", "content_filter"}[rand.N(2)]
+						got := flushesOf(t, s, model, reason, perTick, func(tick int) string { return delta(token(tick), tick == 0) })
+						if want == nil {
+							want = got.rooms
+						}
+						if !slices.Equal(got.rooms, want) || perTick <= 14 && got.rooms[sizedTicks-1] != 512 {
+							t.Fatalf("%s in %s by %q, at %d tokens a tick, has the rooms %v, and another answer %v", kind, script, model, perTick, got.rooms, want)
+						}
+						if script == "English" && got.waited > 0 {
+							t.Fatalf("%d bytes of %s by %q have waited a tick, at %d tokens a tick", got.waited, kind, model, perTick)
 						}
 					}
 				}

@@ -186,9 +186,6 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	if head := cleaned.Request.Head; c.config.linger > 0 {
 		head.Header = append(head.Header, layout.Linger(c.config.linger))
 	}
-	if head := cleaned.Request.Head; streamed && q.Chat {
-		head.Header = append(head.Header, framed.Field{Name: layout.PhrasesField, Value: "AQ"})
-	}
 	spec := question.Call{MaxAttempts: q.MaxAttempts, Linger: c.config.linger, Attended: ctx.Value(attendedKey{}) != nil}
 	spec.Deadline, _ = ctx.Deadline()
 	ctx, cancel := context.WithCancel(ctx)

@@ -11,7 +11,6 @@ import (
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/wire/chat"
-	"larchmere.example/blindlot/internal/wire/phrases"
 )
 
 // A Stream is an answer as it arrives. Every byte read from it is authentic, but the answer is whole only once
@@ -27,9 +26,7 @@ type Stream struct {
 	pieces           *backlog
 	started, stopped chan struct{}
 	outcome          error
-	// unread is what the app gets next, and unexpanded the rest of the piece that it came from.
-	unread, unexpanded []byte
-	phrases            *phrases.Expander // nil unless the answer is a chat's events
+	unread           []byte
 	// waiting is when the app began to wait for more, or nil.
 	waiting atomic.Pointer[time.Time]
 	unwatch func() bool
@@ -92,9 +89,6 @@ func (s *Stream) start() {
 	if a.question.AnyStatus {
 		s.hearing.transcript = chat.NewTranscript(s.ContentType)
 	}
-	if a.question.Chat && s.ContentType == chat.StreamType {
-		s.phrases = new(phrases.Expander)
-	}
 	if a.question.Chat {
 		a.client.askings.Store(a, &s.hearing)
 	}
@@ -103,11 +97,6 @@ func (s *Stream) start() {
 // Read implements io.Reader. Any error but io.EOF is an [*Error].
 func (s *Stream) Read(p []byte) (int, error) {
 	for len(s.unread) == 0 && len(p) > 0 {
-		if piece := s.unexpanded; len(piece) > 0 {
-			s.unread, s.unexpanded = s.phrases.Expand(piece)
-			s.hearing.came(len(s.unread) + len(s.unexpanded) - len(piece))
-			continue
-		}
 		s.waiting.Store(new(time.Now()))
 		piece, ok := s.pieces.take()
 		if !ok {
@@ -117,9 +106,7 @@ func (s *Stream) Read(p []byte) (int, error) {
 			}
 			return 0, io.EOF
 		}
-		if s.unread = piece; s.phrases != nil {
-			s.unread, s.unexpanded = nil, piece
-		}
+		s.unread = piece
 		s.waiting.Store(nil)
 	}
 	n, err := s.hand(p)

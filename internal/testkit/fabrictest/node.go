@@ -17,8 +17,6 @@ type Question struct {
 	Head bhttp.Request
 	Body []byte
 	Chat [32]byte
-	// Phrases says that the phone has asked for package phrases.
-	Phrases bool
 	// Reply is the head of the answer, which an engine may change before its first write.
 	Reply bhttp.Response
 
@@ -49,7 +47,7 @@ func Echo(_ context.Context, q *Question, write Writer) error {
 func (f *Fabric) answer(ctx context.Context, seat attest.Seat, asked *node.Question, a node.Answer) error {
 	q := &Question{
 		Seat: uint32(seat), Head: bhttp.Request{Method: asked.Method, Path: asked.Path, Header: node.FieldsOf(asked.Header)},
-		Body: append([]byte{}, asked.Body...), Chat: asked.Chat, Phrases: asked.Phrases, Reply: bhttp.Response{Status: http.StatusOK},
+		Body: append([]byte{}, asked.Body...), Chat: asked.Chat, Reply: bhttp.Response{Status: http.StatusOK},
 	}
 	writeHead := func() {
 		header := http.Header{}

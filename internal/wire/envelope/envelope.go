@@ -54,7 +54,6 @@ const (
 	HistoryField   = layout.HistoryField
 	PartField      = layout.PartField
 	LingerField    = layout.LingerField
-	PhrasesField   = layout.PhrasesField
 	KeptField      = layout.KeptField
 	SecretSize     = layout.SecretSize
 )

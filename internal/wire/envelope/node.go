@@ -145,10 +145,11 @@ func (o *RequestOpener) Response() (*ResponseSealer, error) {
 }
 
 const (
-	minFlushRoom = 256
-	// An answer's flushes never shrink, up to this size, so that their sizes do
+	// MinFlushRoom is the least room of an answer's flush.
+	MinFlushRoom = 256
+	// MaxStickyRoom is the size up to which an answer's flushes never shrink, so that their sizes do
 	// not trace the lengths of its words.
-	maxStickyRoom = 4 << 10
+	MaxStickyRoom = 4 << 10
 	// maxTailStep bounds the padding that a node writes at an answer's end.
 	maxTailStep = 256 << 10
 )
@@ -167,7 +168,7 @@ type ResponseSealer struct {
 
 // NewResponseSealer starts an answer under a fresh nonce.
 func NewResponseSealer(v Version, shared Exporter) (*ResponseSealer, error) {
-	s := &ResponseSealer{least: minFlushRoom}
+	s := &ResponseSealer{least: MinFlushRoom}
 	rand.Read(s.nonce[:])
 	s.head = append([]byte{byte(v)}, s.nonce[:]...)
 	var err error
@@ -189,7 +190,7 @@ func (s *ResponseSealer) TakeHead() []byte {
 // AppendFailure ends a version 2 answer that its engine could not finish. The last chunk
 // then holds the cause's code, and has the size of a chunk of padding.
 func (s *ResponseSealer) AppendFailure(dst []byte, cause problem.Code) []byte {
-	code := cause[:min(len(cause), minFlushRoom)]
+	code := cause[:min(len(cause), MinFlushRoom)]
 	plaintext := binary.BigEndian.AppendUint16(nil, layout.FailureFlag|uint16(len(code)))
 	plaintext = append(append(plaintext, code...), make([]byte, s.least-len(code))...)
 	return chunk.Seal(append(dst, s.TakeHead()...), s.cipher, plaintext, true)
@@ -202,7 +203,7 @@ func (s *ResponseSealer) Pad(n int) { s.extra += n }
 func (s *ResponseSealer) Append(dst, src []byte, end bool) ([]byte, error) {
 	dst = append(dst, s.TakeHead()...)
 	room := layout.Bucket(len(src)+s.extra, s.least)
-	s.least, s.extra = min(room, maxStickyRoom), 0
+	s.least, s.extra = min(room, MaxStickyRoom), 0
 	s.total += room
 	if end && s.total > ChunkRoom {
 		room += layout.RoundUp(s.total, min(layout.Step(s.total), maxTailStep)) - s.total

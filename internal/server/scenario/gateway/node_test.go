@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -36,11 +38,18 @@ func simulateNode(t *testing.T, config string, story func(*testing.T, direct)) {
 
 // sealed returns what a gateway sends for a question of that size, in version 1.
 func (n direct) sealed(size int) []byte {
+	request, _ := n.seal(size)
+	return request
+}
+
+// seal also returns the opener of the question's answer.
+func (n direct) seal(size int) ([]byte, *v1phone.ResponseOpener) {
 	var token [32]byte
 	now := time.Now()
 	to := must(n.Verified(now).Admit(0, n.Node(0).Bundle(), now))
 	message := (&bhttp.Request{Method: "POST", Path: "/v1/ask"}).Append(nil, make([]byte, size))
-	return must(must(v1phone.Seal(to, token, now)).Append(token[:], message, true))
+	sealer := must(v1phone.Seal(to, token, now))
+	return must(sealer.Append(token[:], message, true)), sealer.Response()
 }
 
 // A nodeCall notes what the node sends on one stream. Read it once it has ended.
@@ -113,24 +122,37 @@ func TestChunksKeepThePaceWhateverTheEngineDoes(t *testing.T) {
 	})
 }
 
-func TestAFlushThatItsEngineHasPaddedIsLargerForGood(t *testing.T) {
+func TestAnEnginesWeightsAloneDecideTheSizesOfItsChunks(t *testing.T) {
+	weights := []int{200, 0, 256, 400, 0, 513, 0, 0, 0, 0}
+	var want []int
 	simulateNode(t, "", func(t *testing.T, n direct) {
-		n.engine = func(_ context.Context, q *node.Question, a node.Answer) error {
-			a.Write([]byte("x"))
-			for i, padding := range []int{0, 256, 257, 0, 0} {
-				time.Sleep(time.Until(q.NextTick(time.Now())) + time.Millisecond)
-				q.Pad(padding)
-				a.Write([]byte(strings.Repeat("x", 200/(1+i))))
+		for _, letters := range [][]int{{1, 0, 9, 9, 0, 9, 0, 0, 0, 0}, {600, 0, 1000, 9, 0, 3000, 0, 0, 0, 200}} {
+			var said []byte
+			n.engine = func(_ context.Context, q *node.Question, a node.Answer) error {
+				for i, weight := range weights {
+					q.Pad(weight, 0)
+					text := bytes.Repeat([]byte{'a' + byte(i)}, letters[i])
+					said = append(said, text...)
+					a.Write(text)
+					time.Sleep(time.Until(q.NextTick(time.Now())) + time.Millisecond)
+				}
+				return nil
 			}
-			time.Sleep(time.Until(q.NextTick(time.Now())) + time.Millisecond)
-			return nil
-		}
-		g := n.ask(n.sealed(0))
-		if err := <-g.ended; err != nil || len(g.sizes) < 6 {
-			t.Fatalf("got chunks of %v bytes, and %v", g.sizes, err)
-		}
-		if before := g.sizes[len(g.sizes)-5:]; before[1] != before[0]+256 || before[2] != before[1] || before[3] != before[1] {
-			t.Errorf("got chunks of %v bytes", g.sizes)
+			request, opener := n.seal(0)
+			g := n.ask(request)
+			if err := <-g.ended; err != nil || len(g.sizes) != len(weights)+2 {
+				t.Fatalf("got chunks of %v bytes, and %v", g.sizes, err)
+			}
+			if want == nil {
+				want = g.sizes
+			}
+			// The room grows once, for a weight that two flushes would not hold, and never shrinks.
+			if s := g.sizes; !slices.Equal(s, want) || s[5] != s[1] || s[6] != s[1]+768 || s[10] != s[6] {
+				t.Errorf("got chunks of %v bytes, and with other letters %v", s, want)
+			}
+			if _, body, err := bhttp.ParseResponse(must(opener.Append(nil, g.got, true))); err != nil || !bytes.Equal(body, said) {
+				t.Errorf("the phone has read %q and %v, want %q", body, err, said)
+			}
 		}
 	})
 }

@@ -16,8 +16,7 @@ const (
 	KeepField    = FieldPrefix + "keep"
 	HistoryField = FieldPrefix + "history"
 	PartField    = FieldPrefix + "part"
-	LingerField  = FieldPrefix + "linger"  // one byte of seconds
-	PhrasesField = FieldPrefix + "phrases" // the phone expands package phrases
+	LingerField  = FieldPrefix + "linger" // one byte of seconds
 	// KeptField is in a response. Its value is that of Kept.String.
 	KeptField = FieldPrefix + "kept"
 )
