@@ -141,7 +141,9 @@ func tokenize(ctx context.Context, s *server, text string, withControl bool) ([]
 }
 
 func (e escaper) text(text string) string {
-	text = barred.ReplaceAllString(text, "<"+joiner+"$1")
+	if strings.Contains(text, "<") { // Most texts have none, and the expression would copy each.
+		text = barred.ReplaceAllString(text, "<"+joiner+"$1")
+	}
 	// One pass misses a spelling that begins inside another.
 	for before := ""; e.spellings != nil && text != before; {
 		before, text = text, e.spellings.Replace(text)
@@ -181,7 +183,7 @@ func (e escaper) tools(r *chat.Request, _ *terms) error {
 // so only annotations are escaped then, and any other such string is refused.
 func (e escaper) schema(s chat.Schema, serverBinds bool) (chat.Schema, error) {
 	var out chat.Schema
-	in, copied := jsontext.NewDecoder(bytes.NewReader(s)), 0
+	in, copied := jsontext.NewDecoder(bytes.NewBuffer(s), jsontext.AllowDuplicateNames(true)), 0
 	for in.PeekKind() != 0 {
 		if in.PeekKind() != '"' {
 			_, _ = in.ReadToken() // a Schema is valid JSON

@@ -46,6 +46,10 @@ func (c *compiler) compile(s chat.Schema) (*Validator, error) {
 	if err != nil {
 		return nil, errors.New("the schema is not JSON")
 	}
+	return c.compileRoot(root)
+}
+
+func (c *compiler) compileRoot(root any) (*Validator, error) {
 	c.root, _ = root.(object)
 	c.known = map[uintptr]*Validator{}
 	return c.validator(root), c.err

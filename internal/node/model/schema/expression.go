@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -136,7 +137,7 @@ func spellPoint(r rune) string {
 	case r < unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r)):
 		return string(r)
 	case r <= 0xffff:
-		return fmt.Sprintf(`\u%04x`, r)
+		return `\u` + strconv.FormatInt(int64(r)|1<<16, 16)[1:]
 	default:
 		return fmt.Sprintf(`\U%08x`, r)
 	}

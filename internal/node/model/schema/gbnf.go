@@ -30,15 +30,16 @@ type Grammar struct {
 	// wordClasses holds the rules that match one character of a JSON string, and so many that most tokens could be made of them.
 	wordClasses map[string]jsonClass
 	// names holds each rule's name under its text or key, so that it is written once.
-	names map[string]string
-	// pending fills in the rules that have only a name so far.
-	pending []func()
+	names   map[string]string
+	pending []pendingRule
 	// crowded says that the rule that is being written would have llama.cpp follow too many ways at once.
 	crowded bool
 	// remembered is what objects have taken of maxRemembered.
 	remembered int
 	// begun holds the names, in their order, and gaps the white space of a start that the app has written.
 	begun, gaps []string
+	// scratch is the memory that each state of an object uses in turn.
+	scratch scratch
 	// lenient compiles the tools' schemas for [Parameters.Settle].
 	lenient compiler
 }
@@ -51,10 +52,10 @@ func NewGrammar() *Grammar {
 // Root returns the whole grammar of an answer that must match a piece.
 func (g *Grammar) Root(piece string) chat.Grammar {
 	for ; len(g.pending) > 0; g.pending = g.pending[1:] {
-		g.pending[0]()
+		g.write(g.pending[0])
 	}
 	// The grammar lives as long as its answer, whose arguments it reads, so it lets go of what only writing needs.
-	g.steps, g.pending, g.names = 0, nil, map[string]string{}
+	g.steps, g.pending, g.names, g.scratch = 0, nil, map[string]string{}, scratch{}
 	size := len(piece) + 16
 	for _, rule := range g.rules {
 		size += len(rule) + 16
@@ -94,25 +95,35 @@ func (g *Grammar) once(key string, write func() string) string {
 // later names a rule that may lead back to itself. It is written by exact, or by wider if that is not nil and exact costs too much.
 // Rules are written in the order of their names, so the outer values of a vast schema stay exact.
 func (g *Grammar) later(key string, exact, wider func() string) string {
-	return g.once(key, func() string {
-		at := len(g.rules)
-		g.pending = append(g.pending, func() {
-			var rule string
-			if g.crowded = false; wider == nil { // it is small, and other rules fall back on it
-				spent := g.steps
-				g.steps = 0
-				rule = exact()
-				g.steps += spent
-			} else if g.spend(16 + len(key)/4) {
-				rule = exact()
-			}
-			if wider != nil && (g.crowded || !g.spend(len(rule)/2)) {
-				rule = wider()
-			}
-			g.rules[at] = rule
-		})
-		return g.add("")
-	})
+	name := g.names[key]
+	if name == "" {
+		g.pending = append(g.pending, pendingRule{len(g.rules), len(key), exact, wider})
+		name = g.add("")
+		g.names[key] = name
+	}
+	return name
+}
+
+// A pendingRule has only a name so far.
+type pendingRule struct {
+	at, keySize  int
+	exact, wider func() string
+}
+
+func (g *Grammar) write(p pendingRule) {
+	var rule string
+	if g.crowded = false; p.wider == nil { // it is small, and other rules fall back on it
+		spent := g.steps
+		g.steps = 0
+		rule = p.exact()
+		g.steps += spent
+	} else if g.spend(16 + p.keySize/4) {
+		rule = p.exact()
+	}
+	if p.wider != nil && (g.crowded || !g.spend(len(rule)/2)) {
+		rule = p.wider()
+	}
+	g.rules[p.at] = rule
 }
 
 // Row returns the piece that matches some pieces, one after another.
@@ -164,7 +175,8 @@ func (s *groups[T]) add(key string, items ...T) {
 	}
 	if !known {
 		at = len(s.keys)
-		s.keys, s.all = append(slices.Grow(s.keys, max(fewKeys-at, 0)), key), append(slices.Grow(s.all, max(fewKeys-at, 0)), nil)
+		s.keys, s.all = append(slices.Grow(s.keys, max(fewKeys-at, 0)), key), slices.Grow(s.all, max(fewKeys-at, 1))[:at+1]
+		s.all[at] = s.all[at][:0]
 		if at == fewKeys {
 			s.places = map[string]int{}
 		}
@@ -173,6 +185,12 @@ func (s *groups[T]) add(key string, items ...T) {
 		}
 	}
 	s.all[at] = append(s.all[at], items...)
+}
+
+// reset empties the groups, and keeps their memory.
+func (s *groups[T]) reset() *groups[T] {
+	s.keys, s.all, s.places = s.keys[:0], s.all[:0], nil
+	return s
 }
 
 // Literal matches just a text.

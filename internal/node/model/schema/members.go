@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -43,10 +42,19 @@ type member struct {
 	values []any
 	// names are the properties that the member names, of which required must come, in that order.
 	names, required []string
+	// named holds what is known of each of those names.
+	named map[string]*property
 	// movable holds the required names that may also come early. Each starts like an optional one, which the model would be forced into.
 	movable map[string]bool
 	// closed says that the model may write only the named properties.
 	closed bool
+}
+
+// A property is one that a member names.
+type property struct {
+	required bool
+	// values is nil until the first state of the member's object has asked for them.
+	values []*member
 }
 
 type typeSet uint8
@@ -88,6 +96,10 @@ func (r *reader) read(s chat.Schema) []*member {
 	if err != nil {
 		return []*member{r.anything}
 	}
+	return r.membersOf(d)
+}
+
+func (r *reader) membersOf(d document) []*member {
 	maps.Copy(r.keys, d.keys)
 	r.top, r.made = d.root, append(r.made, d.root)
 	return r.members(d.root, d.root)
@@ -132,12 +144,13 @@ func union(lists ...[]*member) []*member {
 	return slices.Compact(joined)
 }
 
-func keyOf(members []*member) string {
-	var key []byte
+func keyOf(members []*member) string { return string(appendKey(nil, members)) }
+
+func appendKey(key []byte, members []*member) []byte {
 	for _, m := range members {
 		key = appendNumber(key, m.id)
 	}
-	return string(key)
+	return key
 }
 
 func appendNumber(key []byte, n int) []byte { return strconv.AppendInt(append(key, ' '), int64(n), 10) }
@@ -213,9 +226,9 @@ func (r *reader) cross(some, others [][]object) (joined [][]object) {
 
 // membersOfParts returns one member, or none if the parts contradict each other. Each object or list in an "enum" is a further member.
 func (r *reader) membersOfParts(root object, parts []object) (members []*member) {
-	key := []byte("parts")
+	key := append(make([]byte, 0, 64), "parts"...)
 	for _, part := range parts {
-		key = fmt.Append(key, " ", identity(part))
+		key = strconv.AppendUint(append(key, ' '), uint64(identity(part)), 16)
 	}
 	if known, ok := r.known[string(key)]; ok {
 		return known

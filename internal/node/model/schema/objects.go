@@ -92,9 +92,18 @@ type state struct {
 	early     int
 }
 
-// key names a kind of rule for the state. A chat with tools makes thousands, so it does without package fmt.
-func (s state) key(kind string, n *notation) string {
-	key := append(append(make([]byte, 0, 128), kind...), n.key...)
+// A scratch is reused from one state to the next. A chat with tools has thousands of moves, and its first token waits for them all.
+type scratch struct {
+	key    []byte
+	seen   []string
+	places []place
+	moves  groups[move]
+	byRest groups[string]
+}
+
+// stateKey names a kind of rule for a state. The result is valid until the scratch is next used for a key.
+func (g *Grammar) stateKey(kind string, n *notation, s state) []byte {
+	key := append(append(g.scratch.key[:0], kind...), n.key...)
 	key = append(appendNumber(strconv.AppendBool(key, s.begun), int(s.remembers)), " ["...)
 	for _, name := range s.seen {
 		key = append(append(appendNumber(key, len(name)), ' '), name...)
@@ -103,7 +112,8 @@ func (s state) key(kind string, n *notation) string {
 	for _, p := range s.places {
 		key = appendNumber(appendNumber(key, p.id), p.written)
 	}
-	return string(key)
+	g.scratch.key = key
+	return key
 }
 
 // properties matches all of an object that one of some members allows, after its opening.
@@ -115,7 +125,7 @@ func (g *Grammar) properties(n *notation, members []*member) string {
 		s.places = append(s.places, place{member: m})
 		optional, required = max(optional, len(m.names)-len(m.required)), max(required, len(m.required))
 	}
-	return g.once(s.key("properties ", n), func() string {
+	return g.once(string(g.stateKey("properties ", n, s)), func() string {
 		s.remembers = g.memoryFor(required, optional)
 		return g.rest(n, s)
 	})
@@ -137,11 +147,12 @@ func (g *Grammar) admitOrder(m *member) {
 
 // rest matches the rest of an object, from a state on.
 func (g *Grammar) rest(n *notation, s state) string {
-	key := s.key("object ", n)
-	if name := g.names[key]; name != "" {
+	key := g.stateKey("object ", n, s)
+	if name := g.names[string(key)]; name != "" {
 		return name
 	}
-	return g.newRest(key, n, s)
+	s.places, s.seen = slices.Clone(s.places), slices.Clone(s.seen) // which may be the scratch's
+	return g.newRest(string(key), n, s)
 }
 
 func (g *Grammar) newRest(key string, n *notation, s state) string {
@@ -150,7 +161,7 @@ func (g *Grammar) newRest(key string, n *notation, s state) string {
 		wider = nil
 	}
 	return g.later(key, func() string {
-		var next []string
+		next := make([]string, 0, 2)
 		if pairs := g.nextProperty(n, s); len(pairs) > 0 && s.begun {
 			next = append(next, Row(n.comma, n.before, g.Either(pairs...)))
 		} else if len(pairs) > 0 {
@@ -178,19 +189,18 @@ func (g *Grammar) nextProperty(n *notation, s state) (pieces []string) {
 		return nil
 	}
 	// Optional properties that lead to the same state make one rule, which other states share.
-	var byRest groups[string]
+	byRest := g.scratch.byRest.reset()
 	for i, name := range named.keys {
 		moves := named.all[i]
 		if len(moves) == 0 || !g.spend(4*len(moves)+len(name)/8) {
 			continue
 		}
-		next := s.noting(name, moves)
-		start := g.once("name "+n.key+" "+name, func() string { return g.Either(Row(append(spellWord(name, n.class), n.after)...)) })
+		next := g.noting(s, name, moves)
 		if n.readsTags && isTag(moves) {
-			pieces = append(pieces, Row(start, g.tag(n, next, moves)))
+			pieces = append(pieces, Row(g.name(n, name), g.tag(n, next, moves)))
 			continue
 		}
-		byRest.add(g.rest(n, next.after(moves)), Row(start, n.value(valuesOf(moves))))
+		byRest.add(g.rest(n, g.after(next, moves)), g.pair(n, name, valuesOf(moves)))
 	}
 	if len(further) > 0 {
 		s.early++
@@ -199,20 +209,35 @@ func (g *Grammar) nextProperty(n *notation, s state) (pieces []string) {
 			members = append(members, p.member)
 		}
 		start := g.once("other "+n.key+keyOf(members), func() string { return g.otherName(n, named.keys) })
-		byRest.add(g.rest(n, s.after(further)), Row(start, n.after, n.value(valuesOf(further))))
+		byRest.add(g.rest(n, g.after(s, further)), Row(start, n.after, n.value(valuesOf(further))))
 	}
+	pieces = slices.Grow(pieces, len(byRest.keys))
 	for i, rest := range byRest.keys {
 		pieces = append(pieces, Row(g.Either(byRest.all[i]...), rest))
 	}
 	return pieces
 }
 
-// noting returns s with what it keeps in mind of a property that has come.
-func (s state) noting(name string, moves []move) state {
+// name matches a property's name, up to its value.
+func (g *Grammar) name(n *notation, name string) string {
+	return g.once("name "+n.key+" "+name, func() string { return g.Either(Row(append(spellWord(name, n.class), n.after)...)) })
+}
+
+// pair matches a property's name and its value.
+func (g *Grammar) pair(n *notation, name string, values []*member) string {
+	g.scratch.key = append(append(appendKey(append(append(g.scratch.key[:0], "pair "...), n.key...), values), ':'), name...)
+	if piece := g.names[string(g.scratch.key)]; piece != "" {
+		return piece
+	}
+	return g.once(string(g.scratch.key), func() string { return Row(g.name(n, name), n.value(values)) })
+}
+
+// noting returns s with what it keeps in mind of a property that has come. That is valid until the next call.
+func (g *Grammar) noting(s state, name string, moves []move) state {
 	if !slices.ContainsFunc(moves, func(m move) bool { return m.ahead || m.optional && s.remembers != remembersNone }) {
 		return s
 	}
-	s.seen = append(make([]string, 0, len(s.seen)+1), s.seen...)
+	s.seen = append(g.scratch.seen[:0], s.seen...)
 	if m := moves[0]; s.remembers == remembersRun && m.optional {
 		isRequired := func(other string) bool {
 			return slices.ContainsFunc(s.places, func(p place) bool { return slices.Contains(p.required, other) })
@@ -224,11 +249,13 @@ func (s state) noting(name string, moves []move) state {
 	}
 	at, _ := slices.BinarySearch(s.seen, name)
 	s.seen = slices.Insert(s.seen, at, name)
+	g.scratch.seen = s.seen
 	return s
 }
 
-// moves returns the moves for each name that a state's members know, and those for any other name.
-func (g *Grammar) moves(s state) (named groups[move], further []move) {
+// moves returns the moves for each name that a state's members know, and those for any other name. They are valid until the next call.
+func (g *Grammar) moves(s state) (named *groups[move], further []move) {
+	named = g.scratch.moves.reset()
 	for _, p := range s.places {
 		for _, name := range p.names {
 			named.add(name)
@@ -239,26 +266,30 @@ func (g *Grammar) moves(s state) (named groups[move], further []move) {
 	}
 	for _, p := range s.places {
 		names := p.names
-		if values := g.further(p.member); len(values) > 0 && !p.closed && (p.complete() || s.early < maxEarly && p.invitesFurther()) {
-			names, further = named.keys, append(further, move{to: p, values: values})
+		if !p.closed && (p.complete() || s.early < maxEarly && p.invitesFurther()) {
+			if values := g.further(p.member); len(values) > 0 {
+				names, further = named.keys, append(further, move{to: p, values: values})
+			}
 		}
 		if !g.spend(len(names)) {
 			break
 		}
-		barred := map[string]bool{}
-		for _, names := range [][]string{p.required, s.seen} {
-			for _, name := range names {
-				barred[name] = true
-			}
-		}
 		for _, name := range names {
-			m := move{to: p, optional: !barred[name]}
+			known := p.named[name]
+			if known == nil {
+				known = new(property)
+			}
+			_, seen := slices.BinarySearch(s.seen, name)
+			m := move{to: p, optional: !known.required && !seen}
 			if !p.complete() && name == p.required[p.written] {
 				m.to.written++
-			} else if m.ahead = p.movable[name] && !slices.Contains(s.seen, name) && slices.Contains(p.required[p.written:], name); !m.optional && !m.ahead {
+			} else if m.ahead = !seen && p.movable[name] && slices.Contains(p.required[p.written:], name); !m.optional && !m.ahead {
 				continue
 			}
-			if m.values = g.property(p.member, name); len(m.values) > 0 {
+			if known.values == nil {
+				known.values = g.property(p.member, name)
+			}
+			if m.values = known.values; len(m.values) > 0 {
 				named.add(name, m)
 			}
 		}
@@ -266,15 +297,16 @@ func (g *Grammar) moves(s state) (named groups[move], further []move) {
 	return named, further
 }
 
-// after returns the state that some moves lead to.
-func (s state) after(moves []move) state {
-	s.places, s.begun = nil, true
+// after returns the state that some moves lead to. It is valid until the next call.
+func (g *Grammar) after(s state, moves []move) state {
+	s.places, s.begun = g.scratch.places[:0], true
 	for _, m := range moves {
 		for !m.to.complete() && slices.Contains(s.seen, m.to.required[m.to.written]) {
 			m.to.written++
 		}
 		s.places = append(s.places, m.to)
 	}
+	g.scratch.places = s.places
 	if s.places = slices.Compact(s.places); all(s.places, place.complete) {
 		s.early = 0
 	}
@@ -315,7 +347,7 @@ func (g *Grammar) tag(n *notation, s state, moves []move) string {
 	}
 	var rows [][]string
 	for i, moves := range listing.all {
-		rest := g.rest(n, s.after(moves))
+		rest := g.rest(n, g.after(s, moves))
 		for _, row := range g.spellings(values.all[i][0]) {
 			rows = append(rows, append(row, rest))
 		}

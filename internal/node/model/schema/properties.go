@@ -31,11 +31,11 @@ func (r *reader) readProperties(m *member) bool {
 			names.add(name, true)
 		}
 	}
-	m.names = names.keys
+	m.names, m.named = names.keys, make(map[string]*property, len(names.keys))
 	const start = 3 // bytes, or about a short token
 	optional := map[string]bool{}
 	for i, name := range m.names {
-		if len(names.all[i]) > 0 {
+		if m.named[name] = (&property{required: len(names.all[i]) > 0}); m.named[name].required {
 			m.required = append(m.required, name)
 			continue
 		}

@@ -35,16 +35,19 @@ func Check(r *chat.Request) (Validators, error) {
 	v := Validators{Arguments: map[chat.Name]*Validator{}}
 	c, schemas := compiler{patterns: map[string]*pattern{}}, newReader()
 	for _, f := range r.Schemas() {
-		err := schemas.check(f.Schema)
+		d, err := readDocument(f.Schema)
+		if err == nil {
+			err = schemas.check(d)
+		}
 		switch {
 		case err != nil:
 		case f.Function == nil:
-			v.Text, err = c.compile(f.Schema)
+			v.Text, err = c.compileRoot(d.root)
 		case !IsStrict(f.Function):
 		case v.Arguments[f.Function.Name] != nil:
 			err = fault("an earlier strict tool has the same name, so a call could mean either")
 		default:
-			v.Arguments[f.Function.Name], err = c.compile(f.Schema)
+			v.Arguments[f.Function.Name], err = c.compileRoot(d.root)
 		}
 		if err != nil {
 			return Validators{}, fmt.Errorf("%s: %w", f.Name, err)

@@ -29,21 +29,20 @@ type document struct {
 	root object
 	refs []string
 	keys map[uintptr][]string // in their order, by identity
+	// open holds the items of the lists and objects that are being read.
+	open []any
 }
 
+// readDocument does not look for repeated names, since a chat.Schema has none.
 func readDocument(s chat.Schema) (document, error) {
 	d := document{keys: map[uintptr][]string{}}
-	root, err := d.read(jsontext.NewDecoder(bytes.NewBuffer(s)))
+	root, err := d.read(jsontext.NewDecoder(bytes.NewBuffer(s), jsontext.AllowDuplicateNames(true)))
 	d.root, _ = root.(object)
 	return d, err
 }
 
 // check refuses a schema that could harm a server, or that plainly no value meets.
-func (r *reader) check(s chat.Schema) error {
-	d, err := readDocument(s)
-	if err != nil {
-		return err
-	}
+func (r *reader) check(d document) error {
 	c := schemaCheck{document: d, visited: map[string]bool{}, counted: map[uintptr]int{}}
 	for _, keyword := range definitionKeywords {
 		if list, isList := c.root[keyword].([]any); isList && len(list) > 0 {
@@ -60,7 +59,7 @@ func (r *reader) check(s chat.Schema) error {
 	if slices.ContainsFunc(c.refs, func(ref string) bool { return c.visited[ref] && isExample(jsontext.Pointer(ref[1:])) }) {
 		return fault(`a "$ref" must point to a schema, and not into a "const", "enum", "default" or "examples"`)
 	}
-	if len(r.read(s)) == 0 {
+	if len(r.membersOf(d)) == 0 {
 		return fault("the parts of the schema contradict each other, so that no answer can meet it")
 	}
 	return nil
@@ -109,16 +108,18 @@ func (d *document) read(in *jsontext.Decoder) (any, error) {
 	case 'n':
 		return nil, nil
 	}
-	items := make([]any, 0, 6)
+	start := len(d.open)
 	for in.PeekKind() != '}' && in.PeekKind() != ']' {
 		item, err := d.read(in)
 		if err != nil {
 			return nil, err
 		}
-		items = append(items, item)
+		d.open = append(d.open, item)
 	}
+	items := d.open[start:]
+	d.open = d.open[:start]
 	if _, err := in.ReadToken(); err != nil || kind == '[' {
-		return items, err
+		return append([]any{}, items...), err
 	}
 	fields, names := make(object, len(items)/2), make([]string, 0, len(items)/2)
 	for pair := range slices.Chunk(items, 2) {
@@ -257,7 +258,7 @@ func (c *schemaCheck) schema(v any, depth int) error {
 	for _, keyword := range partKeywords {
 		if list, ok := s[keyword].([]any); ok {
 			next = append(next, list...)
-		} else {
+		} else if s[keyword] != nil {
 			next = append(next, s[keyword])
 		}
 	}

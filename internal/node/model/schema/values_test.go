@@ -232,7 +232,10 @@ func FuzzSchema(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte, text string) {
 		var s chat.Schema
-		if chat.Decode(data, &s) != nil || len(s) == 0 || NewGrammar().check(s) != nil {
+		if chat.Decode(data, &s) != nil || len(s) == 0 {
+			return
+		}
+		if d, err := readDocument(s); err != nil || NewGrammar().check(d) != nil {
 			return
 		}
 		if v, err := compile(string(s)); err == nil {
