@@ -124,7 +124,7 @@ func (e *Engine) Answer(ctx context.Context, q *node.Question, a node.Answer) er
 
 	first, service := e.times(spec)
 	return e.hold(spec, start.Add(service), func() error {
-		if err := e.sleep(ctx, start.Add(first)); err != nil {
+		if err := sleep(ctx, start.Add(first), e.simulated); err != nil {
 			return err
 		}
 		if e.cache.add(job.prompt); job.whole != nil {
@@ -168,8 +168,8 @@ func (e *Engine) hold(spec Spec, until time.Time, answer func() error) error {
 	return err
 }
 
-func (e *Engine) sleep(ctx context.Context, until time.Time) error {
-	if e.simulated {
+func sleep(ctx context.Context, until time.Time, simulated bool) error {
+	if simulated {
 		return timing.Sleep(ctx, until)
 	}
 	return alarm.Until(ctx, until)

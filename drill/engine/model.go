@@ -19,7 +19,6 @@ import (
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/node/model"
-	"larchmere.example/blindlot/internal/testkit/alarm"
 	"larchmere.example/blindlot/internal/testkit/mockvllm"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -69,18 +68,24 @@ func ServeModel(args []string) error {
 	if err != nil {
 		return err
 	}
-	return http.Serve(listener, &mockvllm.Server{Script: newScript(cfg, uint32(seat)).answer})
+	return http.Serve(listener, NewModelServer(cfg, uint32(seat)))
+}
+
+// NewModelServer returns the mock of vLLM behind one seat.
+func NewModelServer(cfg Config, seat uint32) http.Handler {
+	return &mockvllm.Server{Script: newScript(cfg, seat).answer}
 }
 
 // A script is the model behind one seat.
 type script struct {
-	seat   uint32
-	factor float64
-	cache  *cache
+	seat      uint32
+	factor    float64
+	cache     *cache
+	simulated bool
 }
 
 func newScript(cfg Config, seat uint32) *script {
-	return &script{seat, cfg.Fleet.TimeFactor(int(seat), cfg.Seats), newCache(cfg.Fleet.CacheMiB)}
+	return &script{seat, cfg.Fleet.TimeFactor(int(seat), cfg.Seats), newCache(cfg.Fleet.CacheMiB), cfg.Simulated}
 }
 
 // answer leaves the node's own questions to the mock.
@@ -100,7 +105,7 @@ func (s *script) answer(ctx context.Context, received time.Time, salt string, me
 	first, _ := spec.After(asked.Reading(cached)).Times(s.factor, 0)
 	head := tokenHead{seat: s.seat, cached: cached, step: time.Duration(float64(spec.Generation) * s.factor / float64(spec.tokens()))}
 	text := modelText(spec, p.digests[len(asked)-1])
-	if alarm.Until(ctx, received.Add(first)) == nil {
+	if sleep(ctx, received.Add(first), s.simulated) == nil {
 		s.cache.add(p)
 	}
 	head.at = time.Now()
@@ -120,6 +125,16 @@ func NewNoted(cfg Config, c node.Config, boot launch.Boot) (*Noted, error) {
 		return nil, err
 	}
 	fronted, err := model.Connect(context.Background(), boot, c.Model, c.Slots)
+	return &Noted{fronted, notes}, err
+}
+
+// NewNotedVia is NewNoted for a simulated fleet, whose model server is reached by dial.
+func NewNotedVia(cfg Config, seat uint32, server *launch.Model, slots int, dial model.Dial) (*Noted, error) {
+	notes, err := New(cfg, seat)
+	if err != nil {
+		return nil, err
+	}
+	fronted, err := model.ConnectVia(context.Background(), server, slots, dial)
 	return &Noted{fronted, notes}, err
 }
 

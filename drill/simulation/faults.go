@@ -25,6 +25,8 @@ type fault struct {
 	losesDisk bool
 	// sparesNodes says that a platform's nodes finish their answers, and that no release is to blame.
 	sparesNodes bool
+	// needsModel says that only DrawModel picks the fault.
+	needsModel bool
 }
 
 // down returns a fault that takes a machine down in the given way, and then starts it.
@@ -58,6 +60,8 @@ var faults = map[Action]fault{
 	"full disk": {sparesNodes: true, begin: simply(func(m *fleet.Machine) func() { return m.Disk.Fill() })},
 	"pause":     {begin: simply((*fleet.Machine).Pause)},
 	killNodes:   {begin: simply(func(m *fleet.Machine) func() { m.KillNodes(); return func() {} })},
+	killModels:  {needsModel: true, begin: simply(func(m *fleet.Machine) func() { m.KillModelServers(); return func() {} })},
+	hangModels:  {needsModel: true, begin: simply((*fleet.Machine).HangModelServers)},
 	wrongClock: {begin: func(_ *run, m *fleet.Machine, s *strike) func() {
 		if m.SetClock(time.Duration(s.By)); s.Behind {
 			m.SetClock(-time.Duration(s.By))

@@ -54,6 +54,11 @@ func Play(t *testing.T, s Schedule) {
 	r := &run{Schedule: s, dir: t.TempDir()}
 	opts := s.Shape.options()
 	opts.Seed, opts.Engine = s.Seed, r.newEngine
+	if s.Shape.Model {
+		if opts.Model = r.newModelEngine; engine.WriteModel(r.modelFolder(), engine.Config{}) != nil {
+			t.Fatal("the model's folder cannot be written")
+		}
+	}
 	opts.NodeConfig = func(pool string) []byte { return configOf("first " + pool) }
 	fleet.Run(t, opts, func(f *fleet.Fleet) {
 		r.Fleet = f
@@ -71,9 +76,15 @@ func (r *run) nodeConfig(release string) []byte {
 	return configOf(release)
 }
 
-func (r *run) newEngine(config node.Config, boot launch.Boot) (node.Engine, error) {
+func (r *run) engineConfig(config node.Config) (engine.Config, error) {
 	c := engine.Config{Notes: r.dir, Simulated: true, Fleet: workload.Nodes{Classes: []workload.Class{{Share: 1, TimeFactor: 1}}, CacheMiB: 16}}
-	if err := json.Unmarshal(config.Engine, &c); err != nil {
+	err := json.Unmarshal(config.Engine, &c)
+	return c, err
+}
+
+func (r *run) newEngine(config node.Config, boot launch.Boot) (node.Engine, error) {
+	c, err := r.engineConfig(config)
+	if err != nil {
 		return nil, err
 	}
 	return engine.New(c, boot.Seat)

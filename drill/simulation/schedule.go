@@ -92,8 +92,9 @@ func drawOn(seed uint64, layout Layout) Schedule {
 	s := Schedule{Seed: seed, Shape: drawShape(d.Rand)}
 	s.Shape.Layout = cmp.Or(layout, s.Shape.Layout)
 	d.fleet = s.Shape.topology()
+	usual := slices.DeleteFunc(sortedKeys(faults), func(a Action) bool { return faults[a].needsModel })
 	// The roles that hold state come up twice as often.
-	kinds, aims := some(d.Rand, sortedKeys(faults), 1+d.IntN(3)), some(d.Rand, append(slices.Clone(topology.Roles), mtls.Ledger, mtls.Log, mtls.Platform), 1+d.IntN(3))
+	kinds, aims := some(d.Rand, usual, 1+d.IntN(3)), some(d.Rand, append(slices.Clone(topology.Roles), mtls.Ledger, mtls.Log, mtls.Platform), 1+d.IntN(3))
 	wide := d.IntN(3) > 0
 	for range 1 + d.IntN(7) {
 		s.Steps = append(s.Steps, d.fault(pick(d.Rand, kinds...), pick(d.Rand, aims...), wide && d.IntN(2) == 0))

@@ -32,6 +32,8 @@ type Shape struct {
 	Replicas int    `json:"replicas"`
 	// Restart is the controller's key of that name. A short one lets a fault outlast it at little cost.
 	Restart config.Duration `json:"restart"`
+	// Model says that the nodes run the product's engine before the mock of vLLM.
+	Model bool `json:"model,omitempty"`
 }
 
 func drawShape(r *rand.Rand) Shape {

@@ -13,11 +13,12 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 2, "how many seeds TestSeeds plays")
-	first     = flag.Uint64("first", 1, "the first of them")
-	slowEvery = flag.Uint64("slow-every", 25, "one seed in so many is also played on a large fleet, with a machine that stutters")
-	schedule  = flag.String("schedule", "", "a `file` with the schedule for TestSchedule")
-	failures  = flag.String("failures", "", "a `folder` that gets the schedule and the servers' log of each seed that fails")
+	seeds      = flag.Uint64("seeds", 2, "how many seeds TestSeeds plays")
+	first      = flag.Uint64("first", 1, "the first of them")
+	slowEvery  = flag.Uint64("slow-every", 25, "one seed in so many is also played on a large fleet, with a machine that stutters")
+	modelEvery = flag.Uint64("model-every", 5, "one seed in so many, from the first, is also played with nodes that front a model server")
+	schedule   = flag.String("schedule", "", "a `file` with the schedule for TestSchedule")
+	failures   = flag.String("failures", "", "a `folder` that gets the schedule and the servers' log of each seed that fails")
 )
 
 func TestMain(m *testing.M) { world.Main(m) }
@@ -39,6 +40,9 @@ func TestSeeds(t *testing.T) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		if schedules[fmt.Sprint(seed)] = Draw(seed); seed%*slowEvery == 0 {
 			schedules[fmt.Sprint(seed, "-slow")] = DrawSlow(seed)
+		}
+		if (seed-*first)%*modelEvery == 0 {
+			schedules[fmt.Sprint(seed, "-model")] = DrawModel(seed)
 		}
 	}
 	for name, s := range schedules {

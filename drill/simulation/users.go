@@ -101,7 +101,7 @@ func (u *user) chat(pool, turns int, length time.Duration) (last *question) {
 		spec := engine.Spec{ID: q.ID, FirstOutput: 200 * time.Millisecond, Generation: length, AnswerBytes: uint32(length / (20 * time.Millisecond)), Streamed: true}
 		chat = chat.Ask(spec, pick(u.random, 100, 100, 100, 20_000), u.random.Uint64())
 		ask.Body = chat.Request()
-		verifier := engine.NewChatVerifier(spec, chat)
+		verifier := u.run.newVerifier(spec, chat)
 		u.ask(q, ask, verifier, length+2*userWaits)
 		if last = q; q.Result != record.Answered {
 			break
@@ -115,7 +115,7 @@ func (u *user) chat(pool, turns int, length time.Duration) (last *question) {
 // A user waits for an answer to begin, and then as long again beyond the answer's own time. A call that has not ended hungAfter later has hung.
 const userWaits, hungAfter = 30 * time.Second, 5 * time.Second
 
-func (u *user) ask(q *question, ask client.Question, verifier *engine.ChatVerifier, limit time.Duration) {
+func (u *user) ask(q *question, ask client.Question, verifier verifier, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), questionKey{}, q), limit)
 	defer cancel()
 	ended := make(chan error, 1)
@@ -144,7 +144,7 @@ func (u *user) ask(q *question, ask client.Question, verifier *engine.ChatVerifi
 }
 
 // read returns nil only if the client says that the answer is whole.
-func (u *user) read(ctx context.Context, q *question, ask client.Question, verifier *engine.ChatVerifier) error {
+func (u *user) read(ctx context.Context, q *question, ask client.Question, verifier verifier) error {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	waiting := time.AfterFunc(userWaits, giveUp)

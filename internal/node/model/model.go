@@ -67,6 +67,14 @@ func asLaunched(config *launch.Model, boot launch.Boot) *launch.Model {
 	return config
 }
 
+// A Dial opens a connection to a model server.
+type Dial func(context.Context) (net.Conn, error)
+
+// ConnectVia is Connect for a simulation, whose server has no socket and no measured files.
+func ConnectVia(ctx context.Context, config *launch.Model, slots int, dial Dial) (*Engine, error) {
+	return connect(ctx, config, slots, func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) })
+}
+
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 func dialer(socket string) dialFunc {

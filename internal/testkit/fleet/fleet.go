@@ -55,6 +55,8 @@ type Options struct {
 	NodeConfig func(pool string) []byte
 	// Engine makes each node's engine. The default is the built-in one.
 	Engine func(node.Config, launch.Boot) (node.Engine, error)
+	// Model takes the place of Engine for nodes that front a model server.
+	Model ModelEngine
 }
 
 // A Fleet is a running deployment. Its methods end the test if they fail, unless they return an error.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"larchmere.example/blindlot/internal/base/machine"
@@ -23,6 +24,10 @@ type nodeProcess struct {
 	pid       int
 	terminate context.CancelFunc
 	dead      chan struct{}
+
+	// modelServer is set if the node fronts one, which hangs while modelResumes is open.
+	modelServer  atomic.Pointer[modelServer]
+	modelResumes atomic.Pointer[chan struct{}]
 
 	mu      sync.Mutex
 	sockets []io.Closer
@@ -42,7 +47,12 @@ func (p *process) Launch() (platform.Process, io.ReadWriteCloser) {
 		defer n.Kill()
 		host, err := launch.Attach(far, far)
 		if err == nil {
-			err = node.Run(ctx, host, f.opts.Engine)
+			err = node.Run(ctx, host, func(config node.Config, boot launch.Boot) (node.Engine, error) {
+				if f.opts.Model != nil {
+					return f.opts.Model(config, boot, n.serveModel)
+				}
+				return f.opts.Engine(config, boot)
+			})
 		}
 		if err != nil && !n.isDead() {
 			f.Note("a node of %s exited: %v", p.on.Name, err)
