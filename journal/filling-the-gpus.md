@@ -46,7 +46,28 @@ The simulation now does that too. These are p99 waits in ms on the default fleet
 | The same with no resting | 777 | 296 | 386 |
 | With steps of 2,048 tokens | 777 | 303 | |
 
-So both targets hold as built, but 250 ms at 82% needs resting and steps of 8,192 tokens. No wait here has the fabric's own time, or vLLM's for a template, tokens or a grammar, though half of the chats are loops of tools.
+So 250 ms at 82% needs resting, and with that chunk of 1,536 it needed [larger steps](#small-steps). No wait here has the fabric's own time, or vLLM's for a template, tokens or a grammar, though half of the chats are loops of tools.
+
+## Small steps
+
+A step of 2,048 tokens missed the target by 50 ms. With a chunk of 1,536 and about 60 open answers, 450 tokens were left for all short prompts, so one of 1,400 took four steps of 80 ms.
+
+**A wrong guess:** that the balancer was at fault, since it counts a step and a half for any short prompt behind a long one. On six sound seats at 82%, counting the true number of steps gave 278 ms for 289, and moving cached chats more readily gave 274, with fewer hits and a worse wait at 97%. Neither ships.
+The chunk decides it. These are p99 waits in ms on the default fleet, with seed 777:
+
+| Step | Chunk | At 80% use | At 82% | At 97% |
+|---|---|---|---|---|
+| 2,048 | 1,536, as it was | 296 | 303 | 424 |
+| | **1,280** | **246** | 250 | 419 |
+| | The same with seed 31337 | 246 | 251 | 429 |
+| | 1,216 | 241 | 248 | 445 |
+| 4,096 | **1,536** | **220** | 223 | 338 |
+| | 1,280 | 223 | 231 | 414 |
+| 8,192 | 2,048, as it was for a release that named its step | 264 | 266 | 312 |
+| | **1,280**, where the release names none | **222** | 229 | 415 |
+
+So the chunk is now five eighths of a step, and at most 1,536. That largest chunk had missed the target too, unseen. The platform cannot know vLLM's default step, so a large GPU pays 75 ms at 97% unless its release names one.
+The margin with small steps is 4 ms, and the cause is vLLM's: a prompt misses the running step and the planned one, and then takes its own.
 
 ## What each part gains
 
@@ -70,7 +91,7 @@ These are p99 waits in ms, on six sound seats of eight GPUs, with seed 1.
 
 - **Knowing that a chat is gone gains most.** Over half of all turns have no cache, and can then go to whichever GPU is not reading. So the platform now undoes `--disable-log-stats`.
 - **Holding long prompts gains nothing under random arrivals,** and costs a seat of one GPU a quarter more wait (641 against 512 ms). We kept it for bursts, since five long prompts would fill each step, and two on a small GPU.
-- **A smaller chunk is worse,** which we had not expected. Each step also pays for all open answers, so a long prompt crawls. The default is 1,536 because vLLM's step may be only 2,048, by the GPU.
+- **A smaller chunk is worse,** which we had not expected. Each step also pays for all open answers, so a long prompt crawls.
 - Counting a moved chat's reading twice kept 42% of turns cached for 38%, and gave 205 ms for 218.
 - The weight of a server's load did not matter between 2,000 and 20,000 tokens. A steep penalty above 90% of memory did nothing, or harm near 100% use, and was dropped.
 
@@ -127,7 +148,7 @@ A user who pays for that many long chats at once still fills a seat, since a nod
 
 With a cache of 1,408 tokens and ten long answers, the node was not crowded at a gauge of 80%, refused new chats and no open one within 2 s of 100%, and took them again a second after the answers were cancelled. That was one run by hand.
 
-`make e2e-vllm` sends three prompts of about 1,000 tokens through the node, and then a short one. Steps have 256 tokens, so the platform's chunk is 192.
+`make e2e-vllm` sends three prompts of about 1,000 tokens through the node, and then a short one. Steps have 256 tokens, and the platform's chunk was then 192.
 On three busy cores the short one was answered after 2.5 s, and the long ones after 5.4, 9.1 and 13.1 s.
 An earlier trial straight to vLLM, with prompts of 2,000 tokens, gave the short one 16.8 s in the order of arrival and 13.0 s with a chunk alone, against 5.7 and 11.4 s for the first long one.
 

@@ -19,7 +19,7 @@ func main() {
 	flag.IntVar(&f.GPUsEach, "gpus", 8, "the GPUs of a seat")
 	flag.IntVar(&f.Slow, "slow", 1, "the seats that fall to half their speed at the start")
 	flag.IntVar(&f.Batch, "batch", 8192, "vLLM's --max-num-batched-tokens")
-	flag.IntVar(&f.Chunk, "chunk", 1536, "vLLM's --long-prefill-token-threshold, or 0")
+	flag.IntVar(&f.Chunk, "chunk", 1280, "vLLM's --long-prefill-token-threshold, or 0")
 	flag.IntVar(&f.Devices, "devices", 1000, "the devices that ask")
 	flag.DurationVar(&f.Warm, "warm", 30*time.Minute, "how long the fleet runs before it is measured")
 	flag.DurationVar(&f.End, "end", time.Hour, "how long it runs in all")

@@ -12,8 +12,8 @@ import (
 
 const (
 	chunkOption = "--long-prefill-token-threshold"
-	// largestChunk keeps a step near 100 ms on a large GPU. Smaller chunks slow long prompts (journal/filling-the-gpus.md).
-	largestChunk = 2048
+	// largestChunk keeps a step near 80 ms on a large GPU. A short prompt waits for up to three steps, and smaller chunks slow long prompts (journal/filling-the-gpus.md).
+	largestChunk = 1536
 	// smallestBatch is the least of vLLM's defaults for the tokens of a step, which depend on the GPU.
 	smallestBatch = 2048
 	// gemmaPhoto is the most tokens that a Gemma makes of a photo, with its marks.
@@ -23,7 +23,8 @@ const (
 // PromptChunk returns the most tokens of one prompt that vLLM reads in a step, or zero if a prompt may take whole steps.
 // With a chunk, short prompts are read beside a long one, and not after it.
 //
-// Unless the release gives one, it is three quarters of a step. That must stop no release that vLLM would otherwise serve,
+// Unless the release gives one, it is five eighths of a step, since the rest must hold the open answers and most short prompts.
+// That must stop no release that vLLM would otherwise serve,
 // so PromptChunk reads the model's measured config.json, and gives none where that cannot show a chunk to be safe.
 func (m *Model) PromptChunk() int {
 	if given := m.Option(chunkOption); given != "" {
@@ -39,7 +40,7 @@ func (m *Model) PromptChunk() int {
 	}
 	batch := cmp.Or(sizeOf(m.Option("--max-num-batched-tokens")), smallestBatch)
 	// vLLM does not start with a chunk that is longer than the context.
-	chunk := min(largestChunk, batch*3/4, cmp.Or(sizeOf(m.Option("--max-model-len")), model.context()))
+	chunk := min(largestChunk, batch*5/8, cmp.Or(sizeOf(m.Option("--max-model-len")), model.context()))
 	if !slices.Contains(m.Args, "--language-model-only") && !model.readsPhotosIn(chunk) {
 		return 0
 	}
@@ -66,7 +67,7 @@ type modelConfig struct {
 	Bidirectional any  `json:"use_bidirectional_attention"`
 }
 
-// context returns the model's context, or largestChunk if that is less. vLLM assumes as much of a model that names none.
+// context returns the model's context, or largestChunk if that is less. vLLM assumes more of a model that names none.
 func (c *modelConfig) context() int {
 	c = cmp.Or(c.Text, c)
 	least := largestChunk

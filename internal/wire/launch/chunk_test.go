@@ -17,11 +17,11 @@ func TestVLLMKeepsItsMetrics(t *testing.T) {
 func TestVLLMGetsAChunkOnlyWhereItCanServeWithOne(t *testing.T) {
 	const llama, gemma = `{"model_type":"llama","max_position_embeddings":131072}`, `{"model_type":"gemma3","text_config":{}}`
 	for _, c := range []struct{ config, args, want string }{
-		{llama, "", "1536"},
-		{llama, "--max-num-batched-tokens 8K", "2048"},
-		{llama, "--max-num-batched-tokens=256", "192"},
+		{llama, "", "1280"},
+		{llama, "--max-num-batched-tokens 8K", "1536"},
+		{llama, "--max-num-batched-tokens=256", "160"},
 		{llama, "--max-model-len 1.2k", "1200"},
-		{llama, "--max-model-len auto", "1536"},
+		{llama, "--max-model-len auto", "1280"},
 		{llama, "--long-prefill-token-threshold 512", "512"},
 		{llama, "--long-prefill-token-threshold 0", "0"},
 		{llama, "--runner pooling", ""},
@@ -31,11 +31,11 @@ func TestVLLMGetsAChunkOnlyWhereItCanServeWithOne(t *testing.T) {
 		{`{"max_seq_length":1000}`, "", "1000"},
 		{`{"seq_len":900}`, "", "900"},
 		{`{"max_target_positions":448}`, "", "448"},
-		{gemma, "", "1536"},
+		{gemma, "", "1280"},
 		{gemma, "--max-num-batched-tokens 1024", ""},
 		{`{"text_config":{"use_bidirectional_attention":"vision"}}`, "--max-num-batched-tokens 1024", ""},
 		{`{"model_type":"molmo2"}`, "", ""},
-		{`{"model_type":"molmo2"}`, "--language-model-only", "1536"},
+		{`{"model_type":"molmo2"}`, "--language-model-only", "1280"},
 		{`{"vision_n_layers":2}`, "", ""},
 		{llama[:20], "", ""},
 	} {
