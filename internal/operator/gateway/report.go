@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
@@ -19,6 +20,7 @@ func (s *seats) report(ctx context.Context, control *api.Client, rest func() api
 	var sent manifest.Roster
 	var sentAt time.Time
 	var directory uint64
+	probed := probeTimes{}
 	for sleep.For(ctx, lookEvery) == nil {
 		reached := s.reached()
 		// A gateway that has not tried every seat would report seats as lost that are not.
@@ -32,11 +34,7 @@ func (s *seats) report(ctx context.Context, control *api.Client, rest func() api
 		if err != nil {
 			continue // The mirror reports a log that is down.
 		}
-		for _, number := range doubts.Seats.Seats() {
-			if seat := s.get(number); seat != nil {
-				seat.doubt()
-			}
-		}
+		s.doubt(doubts.Seats.Seats(), probed)
 		if doubts.Directory != directory {
 			directory = doubts.Directory
 			select {
@@ -55,11 +53,34 @@ func (g *gateway) ownReport() api.Report {
 	return report
 }
 
-// doubt probes the seat's link, or dials if there is none.
-func (s *seat) doubt() {
-	if n := s.node.Load(); n != nil {
-		n.link.Doubt()
-	} else {
-		s.hasten()
+// doubt probes the links of those seats, and dials the ones that have none.
+func (s *seats) doubt(numbers []attest.Seat, probed probeTimes) {
+	now := time.Now()
+	for _, number := range numbers {
+		seat := s.get(number)
+		if seat == nil {
+			continue
+		}
+		if n := seat.node.Load(); n == nil {
+			seat.hasten()
+		} else if probed.due(number, len(numbers), now) {
+			n.link.Doubt()
+		}
 	}
+}
+
+// reprobeEvery bounds a gateway's repeated probes of doubted seats. A doubt stands in the answers to many reports. If every gateway
+// probed a whole zone at each, that would make the queue behind which they lose more seats, and the doubt would never end.
+const reprobeEvery = time.Millisecond
+
+// probeTimes holds when each seat was last probed because of a doubt.
+type probeTimes map[attest.Seat]time.Time
+
+// due reports whether to probe a seat that is one of so many in doubt. A first doubt always is.
+func (p probeTimes) due(seat attest.Seat, doubted int, now time.Time) bool {
+	if now.Sub(p[seat]) < time.Duration(doubted)*reprobeEvery {
+		return false
+	}
+	p[seat] = now
+	return true
 }

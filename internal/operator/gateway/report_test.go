@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/wire/timing/servertiming"
+)
+
+func TestAStandingDoubtCostsAtMostAThousandProbesASecond(t *testing.T) {
+	const reports = 40
+	for doubted, want := range map[int]int{10: 10 * (reports - 1), 3333: 2 * 3333} {
+		probed, now := probeTimes{}, time.Now()
+		round := func() (probes int) {
+			for seat := range attest.Seat(doubted) {
+				if probed.due(seat, doubted, now) {
+					probes++
+				}
+			}
+			now = now.Add(servertiming.GatewayReport)
+			return probes
+		}
+		first, repeated := round(), 0
+		for range reports - 1 {
+			repeated += round()
+		}
+		if first != doubted || repeated != want {
+			t.Errorf("of %d seats in doubt, %d were probed at once, and there were %d more probes in 10 s", doubted, first, repeated)
+		}
+	}
+}
