@@ -14,7 +14,6 @@ import (
 const (
 	minGrace   = 25 * time.Millisecond
 	lossGraces = 6
-	firstGrace = 150 * time.Millisecond
 	headStart  = refusal.EarlyFor
 )
 
@@ -71,10 +70,10 @@ func (c *quicConn) standBy() {
 func (c *quicConn) standbyOpened() {
 	s := &c.standby
 	s.grace = max(c.loop.Now().Sub(s.began)/2, minGrace)
-	if t := c.transport; t.udpWorks || t.udpFails || s.err != nil {
-		s.timer.Reset(s.grace)
+	if c.transport.udpFails && s.err == nil {
+		s.timer.Reset(0)
 	} else {
-		s.timer.Reset(max(s.grace, firstGrace))
+		s.timer.Reset(s.grace)
 	}
 }
 

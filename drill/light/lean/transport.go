@@ -133,7 +133,7 @@ func (t *Transport) route(x *Exchange, fresh bool) {
 		}
 	}
 	tcp, quic := newest(t, x.Addr, (*tcpConn).takesTurn), newest(t, x.Addr, func(*quicConn) bool { return true })
-	quicIsSooner := tcp == nil || x.Urgent && len(x.Body) > tcpFlight && (quic != nil || len(t.tickets) > 0)
+	quicIsSooner := tcp == nil || x.Urgent && len(x.Body) > tcpFlight && !t.udpFails && (quic != nil || len(t.tickets) > 0)
 	x.pushed = false
 	switch {
 	case (x.QUIC || x.Urgent) && quicIsSooner && quic != nil:

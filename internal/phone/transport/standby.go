@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// minGrace is the least that QUIC's first reply may lag TCP's, which a kernel sends with no work.
+	// minGrace is the least that QUIC's first reply may lag TCP's, which a kernel sends with no work. A relay that lags more
+	// knows that, and holds TLS hellos until their phones have had time to hear over QUIC and leave.
 	minGrace = 25 * time.Millisecond
-	// firstGrace replaces it until UDP has failed on the network. A full relay lags that much, and must not get two handshakes.
-	firstGrace = 150 * time.Millisecond
 	// A handshake that has begun gets lossGraces more, to make up for a lost packet.
 	lossGraces = 6
 	// Where UDP has worked, silence more likely means a busy relay, to which a second connection would only add work.
@@ -92,8 +91,8 @@ type standbyResult struct {
 }
 
 // standBy dials TCP beside a new QUIC connection. Only if that is silent for half a round trip longer than TCP does it
-// make the TLS handshake, so that a relay which is reached by QUIC never wakes for it. It stops the QUIC
-// connection if TCP is ready first, or has failed with no sign of life from either.
+// make the TLS handshake, so that a relay which is reached by QUIC never wakes for it. Where UDP has failed it does not wait.
+// It stops the QUIC connection if TCP is ready first, or has failed with no sign of life from either.
 func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *request) standbyResult {
 	q := rival.quic
 	ctx, cancel := context.WithCancel(ctx)
@@ -121,8 +120,8 @@ func (t *Transport) standBy(ctx context.Context, rival *Conn, to target, r *requ
 	socket, err := t.config.Dial(ctx, "tcp", to.addr)
 	grace := max(time.Since(began)/2, minGrace)
 	more := lossGraces * grace
-	if udp == udpUntried && err == nil {
-		grace = max(grace, firstGrace)
+	if udp == udpFails && err == nil {
+		grace = 0
 	}
 	if !q.needsStandby(ctx, grace, more) || refusalIn(context.Cause(q.life)) != nil {
 		if err == nil {

@@ -9,13 +9,13 @@ import (
 	"larchmere.example/blindlot/internal/wire/refusal"
 )
 
-// A relay that is merely slow must not pay for a second connection. Once UDP has failed, TCP follows at once.
+// A relay that QUIC reaches must not pay for a second handshake. Once UDP has failed, TCP follows at once.
 func TestTCPWaitsForQUICUntilUDPHasFailed(t *testing.T) {
 	for name, c := range map[string]struct {
 		priority refusal.Priority
 		least    time.Duration
 	}{
-		"a first request": {refusal.New, firstGrace},
+		"a first request": {refusal.New, minGrace},
 		"an early copy":   {refusal.Early, refusal.EarlyFor},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -32,7 +32,7 @@ func TestTCPWaitsForQUICUntilUDPHasFailed(t *testing.T) {
 					t.Errorf("TCP answered after %v", took)
 				}
 				p.hangUp(1)
-				if took := view(); took >= firstGrace {
+				if took := view(); took >= minGrace {
 					t.Errorf("once UDP had failed, TCP answered after %v", took)
 				}
 			})
