@@ -123,6 +123,9 @@ func (r *request) expire() {
 	}
 }
 
+// firstWindow is about the largest body that a phone's first 32 packets carry, beside its hello and another request.
+const firstWindow = 32 << 10
+
 // readHead takes the next bytes of the head, and acts on that once it is whole. It returns those that follow it.
 func (r *request) readHead(p []byte) (rest []byte) {
 	if r.held != nil {
@@ -146,6 +149,9 @@ func (r *request) readHead(p []byte) (rest []byte) {
 	}
 	r.head = req
 	r.out.fit(req)
+	if req.ContentLength > firstWindow {
+		r.session.conn.ExpectUpload()
+	}
 	if n := r.session; n.conn.IsEstablished() || h.server.isHost(req.Host) {
 		r.screen()
 	} else {

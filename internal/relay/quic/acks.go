@@ -16,6 +16,8 @@ type receivedPackets struct {
 	due  Time
 	// news says that the peer must be told at the next chance, as of a missing packet.
 	news bool
+	// hastened, if it is not zero, replaces Config.AckEvery. It doubles each time that it is reached.
+	hastened int
 }
 
 func (r *receivedPackets) next() uint64 {
@@ -51,6 +53,22 @@ func (r *receivedPackets) owe(by Time) {
 	if r.owed++; r.owed == 1 || by < r.due {
 		r.due = by
 	}
+}
+
+// ExpectUpload says that the peer has more to send than its first window. It will wait a round trip for that to open,
+// and then for whatever the first acknowledgements wait for. So those come after 2, 4 and 8 packets.
+func (c *Conn) ExpectUpload() { c.app.received.hastened = 2 }
+
+// enough reports whether one more packet makes an acknowledgement due, where usually that takes so many.
+func (r *receivedPackets) enough(usually int) bool {
+	if r.hastened == 0 || r.hastened >= usually {
+		return r.owed+1 >= usually
+	}
+	if r.owed+1 < r.hastened {
+		return false
+	}
+	r.hastened *= 2
+	return true
 }
 
 func (r *receivedPackets) deadline() Time {

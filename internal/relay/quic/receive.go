@@ -143,7 +143,7 @@ func (c *Conn) takePacket(in *arrival, h *header, number uint64, payload []byte)
 	inOrder := received.add(number, now)
 	switch {
 	case !eliciting:
-	case l != appLevel || !inOrder || received.news || received.owed+1 >= c.e.config.AckEvery:
+	case l != appLevel || !inOrder || received.news || received.enough(c.e.config.AckEvery):
 		received.owe(now)
 	default:
 		received.owe(now.Add(c.e.config.AckDelay))

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/testkit/simnet"
+	"larchmere.example/blindlot/internal/wire/launch"
 )
 
 func TestANetworkWithoutUDPCostsOnlyTCPsHandshakes(t *testing.T) {
@@ -43,6 +45,33 @@ func TestANetworkWithoutUDPCostsOnlyTCPsHandshakes(t *testing.T) {
 				t.Errorf("%s took %v", c.what, took)
 			}
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+type briefEngine struct{}
+
+func (briefEngine) Answer(_ context.Context, _ *node.Question, a node.Answer) error {
+	return a.Finish([]byte("yes"))
+}
+
+// Of the added wait, 18 ms is the rest of the round trip once the first window has left, and 13 is padding and headers.
+func TestAnUploadWaitsForNothingButItsFirstAcknowledgement(t *testing.T) {
+	const trip, rate, size, mostAdded = 60 * time.Millisecond, 1_000_000, 60_000, 40 * time.Millisecond
+	opts := fleet.Options{Engine: func(node.Config, launch.Boot) (node.Engine, error) { return briefEngine{}, nil }}
+	fleet.Run(t, opts, func(f *fleet.Fleet) {
+		p := f.NewPhone(fleet.PhoneOptions{})
+		for _, m := range f.Machines() {
+			f.Net.SetPath(p.Name, m.Name, simnet.Path{Delay: trip / 2, Rate: rate})
+		}
+		p.MustAsk()
+		p.Prepare(context.Background())
+		time.Sleep(2 * time.Second)
+		began := time.Now()
+		_, err := p.Ask(context.Background(), client.Question{Body: bytes.Repeat([]byte("a"), size)})
+		f.Must(err)
+		if added := time.Since(began) - trip - size*time.Second/rate; added > mostAdded {
+			t.Errorf("it waited %v more than its link needs", added)
 		}
 	})
 }

@@ -85,7 +85,7 @@ func (s *socket) WriteTo(b []byte, addr net.Addr) (int, error) {
 		return len(b), nil
 	}
 	d := datagram{s.local, bytes.Clone(b)}
-	peer.receive(to.Port(), d, n.flightTime(path)+n.queueTime(s.machine, peer))
+	peer.receive(to.Port(), d, n.flightTime(path)+n.queueTime(s.machine, peer)+n.sendTime(s.machine, peer, path, len(b)))
 	if n.happens(path.Duplicate) {
 		peer.receive(to.Port(), d, n.flightTime(path))
 	}

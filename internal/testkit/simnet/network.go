@@ -20,6 +20,8 @@ type Path struct {
 	Loss float64
 	// Duplicate is the share of datagrams that arrive twice.
 	Duplicate float64
+	// Rate, if it is not zero, is the bytes a second at which datagrams and their headers pass. The rest wait their turn. Streams ignore it.
+	Rate int
 	// Cut lets nothing through, and tells neither end. What a stream holds arrives once the path is back.
 	Cut bool
 	// NoUDP loses every datagram, as some firewalls do.
@@ -42,8 +44,9 @@ type Network struct {
 	paths    map[[2]string]Path
 	cuts     map[[2]string]int // by sender and receiver
 	degraded map[string]Path
-	pipes    map[*pipe]struct{} // those that a cut holds up
-	queues   map[string]queue   // by machine
+	pipes    map[*pipe]struct{}      // those that a cut holds up
+	queues   map[string]queue        // by machine
+	busy     map[[2]string]time.Time // until when a path with a Rate is, by sender and receiver
 	watcher  func(Packet)
 	loses    func(Packet) bool
 	slowness time.Duration // a factor
@@ -56,7 +59,7 @@ func New(seed uint64) *Network {
 	return &Network{
 		random: rand.New(rand.NewPCG(seed, 0)), addrs: map[string]netip.Addr{}, machines: map[netip.Addr]*Machine{},
 		paths: map[[2]string]Path{}, pipes: map[*pipe]struct{}{}, slowness: 1, onDemand: map[netip.Addr]chan struct{}{},
-		queues: map[string]queue{}, cuts: map[[2]string]int{}, degraded: map[string]Path{},
+		queues: map[string]queue{}, cuts: map[[2]string]int{}, degraded: map[string]Path{}, busy: map[[2]string]time.Time{},
 	}
 }
 

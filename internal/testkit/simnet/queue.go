@@ -25,3 +25,15 @@ func (n *Network) queueTime(from, to *Machine) (wait time.Duration) {
 	}
 	return wait
 }
+
+// sendTime takes a datagram's turn on a path, and returns how long it is until all of it has left.
+func (n *Network) sendTime(from, to *Machine, path Path, size int) time.Duration {
+	const headers = 28 // of IPv4 and UDP
+	if path.Rate == 0 {
+		return 0
+	}
+	way := [2]string{from.name, to.name}
+	wait := max(0, time.Until(n.busy[way])) + time.Duration(size+headers)*time.Second/time.Duration(path.Rate)
+	n.busy[way] = time.Now().Add(wait)
+	return wait
+}
