@@ -18,6 +18,9 @@ const (
 	// Waits are strainedPauses times as long while servers are overloaded. The questions that gather in an outage
 	// would otherwise keep them so.
 	strainedPauses = 4
+	// keyPoll, give or take a quarter, bounds the wait of a question that a break of the ledger may be holding up.
+	// It must be answered 10 s after the shard's return, of which the new key takes 2 and a visit to the issuers over 5.
+	keyPoll = 2 * time.Second
 	// seatPause bounds the wait of a question that looks whether its seat is back, or has been dropped.
 	seatPause = time.Second
 	// evictionPoll replaces it just after a zone's loss, when the next manifest is due at any moment.
@@ -84,6 +87,9 @@ func (m *Machine) pause(now time.Time, f Facts, relay string, fault Fault) {
 	wait := m.jitter(m.doubled(b.failures - quickTries))
 	if f.Strained && fault.Cause != Overloaded {
 		wait *= strainedPauses
+	}
+	if fault.Cause == Shard || fault.Expired || fault.Outage || f.EmptyWallet && m.token == noToken && fault.Cause == Path {
+		wait = min(wait, keyPoll*3/4+m.call.Jitter(keyPoll/2))
 	}
 	switch {
 	case m.resumable(now):
