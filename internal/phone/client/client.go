@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -222,24 +223,36 @@ func (c *Client) refresh(ctx context.Context, newView bool) error {
 // callLimit bounds a Refresh or a Refill whose context has no earlier deadline.
 const callLimit = 30 * time.Second
 
+var errOutOfTime = errors.New("the call ran out of time on the device")
+
 // pinned makes a call that waits for the servers, without letting them outwait a prepared draw.
 func (c *Client) pinned(ctx context.Context, work func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	var until time.Time
+	stopwatch := startStopwatch()
 	err := c.change(ctx, nil, func(now call.Time, st *device.State) { until = c.device.Await(now, &st.Draws, callLimit) })
-	if err != nil {
-		return call.Explain(call.StorageError(err), ctx.Err())
+	if err = storageFault(ctx, err, stopwatch()); err != nil {
+		return err
 	}
 	err = work(ctx)
+	stopwatch = startStopwatch()
 	pinErr := c.record(ctx, nil, func(_ call.Time, st *device.State) { st.Draws.EndWait(until) })
-	switch {
-	case err != nil:
+	if pinErr = storageFault(ctx, pinErr, stopwatch()); err != nil {
 		return call.Explain(err, ctx.Err())
-	case pinErr != nil:
-		return call.StorageError(pinErr)
-	default:
+	}
+	return pinErr
+}
+
+// storageFault returns the error for the app, if an update has failed after the process had run for so long.
+func storageFault(ctx context.Context, err error, took time.Duration) error {
+	switch {
+	case err == nil:
 		return nil
+	case ctx.Err() != nil && took < slowStorage:
+		return call.Explain(errOutOfTime, ctx.Err())
+	default:
+		return call.Explain(call.StorageError(err), ctx.Err())
 	}
 }
 

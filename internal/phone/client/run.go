@@ -23,7 +23,7 @@ type run struct {
 	content *draw.Content
 	pass    *pass // the question's, until the run is over
 	began   time.Time
-	// inStorage is how long its updates have taken.
+	// inStorage is how long its updates have taken while the process was running.
 	inStorage time.Duration
 
 	reports chan posted
@@ -174,7 +174,7 @@ func (r *run) storageContext() (context.Context, context.CancelFunc) {
 
 // update changes the device's state under its lock. A question that will need a token takes one in the same write.
 func (r *run) update(u *call.Update) error {
-	c, began := r.client, time.Now()
+	c, stopwatch := r.client, startStopwatch()
 	var spare *taken
 	ctx, cancel := r.storageContext()
 	defer cancel()
@@ -187,9 +187,9 @@ func (r *run) update(u *call.Update) error {
 		}
 		return err
 	})
-	switch r.inStorage += time.Since(began); {
+	switch r.inStorage += stopwatch(); {
 	case err != nil && ctx.Err() != nil && r.inStorage < max(slowStorage, time.Since(r.began)/2):
-		err = r.call.Reason() // The call ran out of time here, but spent most of it elsewhere.
+		err = r.call.Reason() // The call ran out of time here, but spent most of it elsewhere, or suspended, or waiting for a core.
 	case err != nil:
 		err = call.StorageError(err)
 	case spare != nil:
