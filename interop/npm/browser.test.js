@@ -108,5 +108,5 @@ test("a database of version 1 opens whole, and a newer one is refused", async ()
 
 test("a page of another origin reaches nothing", async () => {
   const { call } = await browser.tab("http://other.localhost");
-  assert.equal((await call("play", { ...device, chat: "", text: "q" })).code, "offline");
+  assert.equal((await call("play", { ...device, chat: "", text: "q" })).code, "unavailable");
 });

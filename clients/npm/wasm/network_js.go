@@ -3,14 +3,17 @@ package main
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"os"
+	"syscall"
 	"syscall/js"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/wire/outer"
 )
 
@@ -69,8 +72,10 @@ func (t fetchTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 		trace.WroteHeaders()
 	}
 	head, err := await(ctx, response.from.Get("head"))
-	if err != nil {
-		return nil, err
+	if err != nil && js.Global().Get("navigator").Get("onLine").Truthy() {
+		return nil, errors.Join(question.ErrNoReply, err) // A browser does not say why, and an overloaded relay resets connections.
+	} else if err != nil {
+		return nil, errors.Join(syscall.ENETDOWN, err)
 	}
 	return &http.Response{StatusCode: head.Get("status").Int(), Header: goFields(head.Get("headers")), Body: response, ContentLength: -1, Request: req}, nil
 }

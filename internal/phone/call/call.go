@@ -233,6 +233,8 @@ func (c *Call) finish(now Time, err error) Done {
 		err = Errorf(Unavailable, "the question's token came too late")
 	} else if CodeOf(err) == Offline && !noRoute(err) && c.device.routes.full(now, c.began) {
 		err = &Error{Busy, veiled{"the service has no room, and has stopped replying", causeOf(err)}}
+	} else if CodeOf(err) == Offline && unexplained(err) && c.goal != question.Issue {
+		err = &Error{Unavailable, veiled{"no relay replied: the signal may be too weak, or the service full or out of order", causeOf(err)}}
 	}
 	return Done{err}
 }

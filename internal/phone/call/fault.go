@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -85,6 +86,14 @@ func noRoute(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
 	_, isUnknownName := errors.AsType[*net.DNSError](err)
 	return isUnknownName || slices.Contains([]syscall.Errno{syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.ENETDOWN, syscall.EADDRNOTAVAIL, syscall.EPERM, syscall.EACCES}, errno)
+}
+
+// unexplained reports whether a request met only silence, or a connection that broke. Servers that are too full to
+// refuse do the same, so that does not show the phone to be offline.
+func unexplained(err error) bool {
+	failure, isNet := errors.AsType[net.Error](err)
+	signs := []error{question.ErrNoReply, io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}
+	return !noRoute(err) && (isNet && failure.Timeout() || slices.ContainsFunc(signs, func(sign error) bool { return errors.Is(err, sign) }))
 }
 
 // overloadFault is a server's word that it has no room, and that the device should stay away for so long.

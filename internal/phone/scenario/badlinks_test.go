@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -64,7 +66,7 @@ func TestACallWithNoDeadlineEndsAfter30Seconds(t *testing.T) {
 		preparedOverLink(p, f)
 		f.Intercept = hang
 		within(t, 30*time.Second, func() {
-			if _, err := p.Ask(t.Context(), []byte(photo)); blindlot.CodeOf(err) != blindlot.Offline {
+			if _, err := p.Ask(t.Context(), []byte(photo)); blindlot.CodeOf(err) != blindlot.Unavailable || !errors.Is(err, question.ErrNoReply) {
 				t.Errorf("got %v", err)
 			}
 		})

@@ -2,12 +2,14 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -19,7 +21,7 @@ func TestABadBundleIsForgottenOnceAGoodOneHasCome(t *testing.T) {
 		want     blindlot.Code
 	}{
 		"the call keeps its patience": {0, ""},
-		"its error blames no node":    {300 * time.Millisecond, blindlot.Offline},
+		"its error blames no node":    {300 * time.Millisecond, blindlot.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
@@ -44,7 +46,7 @@ func TestABadBundleIsForgottenOnceAGoodOneHasCome(t *testing.T) {
 					ctx, cancel = context.WithTimeout(ctx, c.deadline)
 					defer cancel()
 				}
-				if _, err := p.Ask(ctx, []byte("q")); blindlot.CodeOf(err) != c.want {
+				if _, err := p.Ask(ctx, []byte("q")); blindlot.CodeOf(err) != c.want || err != nil && !errors.Is(err, question.ErrNoReply) {
 					t.Error(err)
 				}
 			})

@@ -3,12 +3,15 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -367,6 +370,33 @@ func TestSilenceAfterARefusalIsNotTakenForALossOfSignal(t *testing.T) {
 				}
 				if p.fail("question", c.want); len(p.draws) > 0 {
 					t.Errorf("it made %d draws", len(p.draws))
+				}
+			})
+		})
+	}
+}
+
+func TestAFleetThatIsTooFullToRefuseIsNotTakenForALossOfSignal(t *testing.T) {
+	failWith := func(err error) transportFunc {
+		return func(*http.Request) (*http.Response, error) { return nil, err }
+	}
+	for name, c := range map[string]struct {
+		network transportFunc
+		want    blindlot.Code
+	}{
+		"nothing comes back":     {hang, blindlot.Unavailable},
+		"connections time out":   {failWith(&net.OpError{Op: "dial", Err: syscall.ETIMEDOUT}), blindlot.Unavailable},
+		"connections are closed": {failWith(io.EOF), blindlot.Unavailable},
+		"requests are reset":     {failWith(&net.OpError{Op: "read", Err: syscall.ECONNRESET}), blindlot.Unavailable},
+		"there is no route":      {failWith(errNoRoute), blindlot.Offline},
+		"no name can be found":   {failWith(&net.DNSError{IsTimeout: true}), blindlot.Offline},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				p.answer("before")
+				f.Intercept = c.network
+				for i := range 2 * draw.AlarmRun { // None of them raises the steering alarm.
+					p.fail(fmt.Sprint(i), c.want)
 				}
 			})
 		})
