@@ -29,7 +29,7 @@ const (
 
 // Other failures.
 const (
-	Offline           = call.Offline           // no relay is in reach
+	Offline           = call.Offline           // the system cannot reach any relay
 	Unavailable       = call.Unavailable       // the service did not answer in time
 	Busy              = call.Busy              // the service is overloaded
 	SteeringSuspected = call.SteeringSuspected // so many questions failed that new draws are being spaced

@@ -24,6 +24,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [who-gets-the-secret](who-gets-the-secret.md): Who gets a chat's secret at a shared proxy
 - [named-chats](named-chats.md): Named chats, and one chat for each draw
 - [client](client.md): One state machine for a question
+- [slowest-questions](slowest-questions.md): Where a phone's slowest questions wait, and what they are told
 - [one-owner-of-repeats](one-owner-of-repeats.md): Who repeats a phone's request, and when
 - [phone-core](phone-core.md): One core for the client and the light phones
 - [retries](retries.md): Spending four attempts

@@ -52,7 +52,7 @@ Where UDP is blocked, that costs the first question after the app starts or the 
 | The first on a network | 274 | 394 | 109 | 234 |
 | Connected; with 20 KB; after three idle minutes | 124; 212; 274 | The same | 44; 87; 109 | The same |
 
-The phone cannot tell such a network from a relay that lags, so the wait stays. Storing that UDP has failed would spare restarts, and was not built. We have not traced what the very first question loses beyond 120 ms.
+The phone cannot tell such a network from a relay that lags, so the wait stays. Storing that UDP has failed would spare restarts, and was not built. We have not traced what the very first question loses beyond 120 ms. [That wait was later removed](slowest-questions.md#without-udp).
 
 The simulation does not show the 365 ms of later turns. With 36 phones, and a relay, a gateway or both paused or crashed, the slowest turn of each case took as long as before or less, and at most 283 ms.
 
@@ -120,7 +120,7 @@ Two things had gone with the transport's own code, and are back: the refusal of 
 |---|---|---|
 | Four tokens across two new keys | Keep two tokens for new keys | **Fixed.** 6 of 12 stories failed before, and none of 12 after. Beside one stopped shard of n, 1/n² of the questions now wait for the new key, where 1/n³ did |
 | 14 s after a break, beside a silent issuer | Ending the visit at the first `stale-key` | Not built. An issuer that lags the log says the same, and could end every visit |
-| | One other issuer gets a brief try | Kept. An issuer that acknowledged a batch of 64 and went silent held the visit for 5.7 s, and now for 0.85. That fits the two untraced pauses of 5 s. But the simulation did not show the bug: 18 stories with a paused issuer all ended within 6.3 s, before this change. So it stays listed |
+| | One other issuer gets a brief try | Kept. An issuer that acknowledged a batch of 64 and went silent held the visit for 5.7 s, and now for 0.85. That fits the two untraced pauses of 5 s. But the simulation did not show the bug: 18 stories with a paused issuer all ended within 6.3 s, before this change. [The cause was another](slowest-questions.md#after-a-break) |
 | 30 s to give up offline | Every error by which the system says that it cannot send counts, and not only "no route" | Fixed for those. If a new connection is silent or refused, or the app's transport gives no reason, the phone sees just what a paused relay shows, which it must await |
 | A slow upload is copied behind a bought relay | The request for the bundle asks for a view, which shows the relay's kind: `experiments/repeats/learn-relay-kind.patch` | A first turn made 1 upload in place of 4. A later turn has no such request, and still made 3. And a known stock relay sent the next turn to an unknown one, where two copies of a message cost 1.3 s more in 3 runs of 5. Not kept |
 | A slow downlink fetches twice | A chunk that has come already ends the older copies, and resumes wait for twice the longest gap: `experiments/repeats/one-copy-of-an-answer.patch` | An answer of 704 KB at 64 kbit/s took 695 and 1,376 KB of the link without that, and 695 and 1,039 with it. All four arrived. Two runs show no gain beyond chance, and waste remains, so it was not kept |

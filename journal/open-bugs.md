@@ -17,7 +17,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A slow downlink loses its answer | None. `held.AnAnswerIsKeptWhileItsPhoneIsStillFetchingIt` shows what is mended | [The rest of a fix](full-memories.md), and [an attempt](one-owner-of-repeats.md#known-bugs) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md), and [an attempt](one-owner-of-repeats.md#known-bugs) |
-| Waits of over 10 s after a break | **None.** Six calls showed it in soaks | [A likely fix, which no story confirms](one-owner-of-repeats.md#known-bugs) |
 | A planned stop loses tokens under way | `ledger.APlannedStopLosesTheTokensThatAreUnderWay` | [Not built](lives-in-the-log.md#tests-that-were-replaced) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases), and [a fix that costs too much](senders-seats.md#the-retry-of-a-dropped-answer) |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
@@ -63,7 +62,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Rare codings of photos and recordings | [Each would need a reader of its own in the phone](cleaning-inside.md), or a mended decoder in Go | `photo.AKeptPartThatIsNotUnderstoodIsRefused`, `photo.AnMP3InFreeFormatIsRefused`, `model.ASidewaysProgressiveJPEGWithRestartMarkersIsRejected` |
 | Forged parts or cancels | [A node cannot tell them from true ones before their questions come](full-memories.md#what-stays) | `gateway.UnpaidPartsMakeRoomForNewOnes` |
 | A fleet under 80%, a thin shift, a dead log's seats | A phone sees the same signed bytes in a real outage as in a staged one | `scenario.ABurstOfChatsAtTheFloorExceedsItsShare`, `scenario.QuestionsFailWhileAZoneIsCutOffWithThreeWitnesses` |
-| A full fleet that drops every packet | [The phone sees the same as with no signal](one-owner-of-repeats.md#refusals) | |
+| A full fleet that drops every packet | [The phone sees the same as with a weak signal, and a probe would mark it](slowest-questions.md#errors-that-need-evidence) | |
 | Stops and full nodes raise the alarm | [Servers could cause both](bugs/overload-raises-steering-alarm.md) | `scenario.HonestOverloadRaisesTheAlarm` |
 | A model server's crash | [The node cannot tell whose question caused it](bugs/blame-for-a-crash.md) | `model.ACrashEndsQuestionsThatOnlyWaited`, `model.ACrashEndsQuestionsThatHadBegunOrBeenOvertaken`, `model.ACrashEndsQuestionsBesideAHeavyPhoto` |
 | A file that is handed over as text | [It has the same bytes as a typed text](bugs/svg-passes-as-text.md#files-have-calls-of-their-own) | |
