@@ -101,6 +101,9 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		m.withdraw(now, r)
 		return
 	}
+	if fault.Cause == Busy || fault.Cause == Overloaded {
+		m.noRoom = fault.Err
+	}
 	if fault.Replaced {
 		m.reconnect(r, fault.ByTCP)
 		return

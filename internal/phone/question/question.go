@@ -59,6 +59,7 @@ type Machine struct {
 	requests requests
 	backOff  backOff
 	reason   reason
+	noRoom   error // the last refusal for lack of room, if there has been one
 
 	queue []Action  // decided already, and to be done before anything else
 	wake  time.Time // when Next is due again, or zero if only a report ends the wait

@@ -1,6 +1,7 @@
 package question
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -68,8 +69,8 @@ func (m *Machine) Reason() error {
 	if m.poll.isOpen() && !m.seat.held && (m.reason.Err == nil || telling(m.reason.Fault) <= telling(Fault{Cause: Path})) {
 		return ErrUnconfirmed
 	}
-	if m.reason.Err == nil {
-		return ErrSilent
+	if m.reason.Err == nil && !m.seat.running {
+		return cmp.Or(m.noRoom, ErrSilent) // Refusals and then a node's queue have used up its time.
 	}
-	return m.reason.Err
+	return cmp.Or(m.reason.Err, ErrSilent)
 }

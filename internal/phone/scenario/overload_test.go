@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -398,6 +399,26 @@ func TestAFleetThatIsTooFullToRefuseIsNotTakenForALossOfSignal(t *testing.T) {
 				for i := range 2 * draw.AlarmRun { // None of them raises the steering alarm.
 					p.fail(fmt.Sprint(i), c.want)
 				}
+			})
+		})
+	}
+}
+
+func TestAQuestionThatRunsOutOfTimeInAQueueAfterARefusalEndsInBusy(t *testing.T) {
+	for refusals, want := range []blindlot.Code{blindlot.Unavailable, blindlot.Busy} {
+		t.Run(string(want), func(t *testing.T) {
+			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+				var messages atomic.Int32
+				f.Gateway = func(r fabrictest.Request) error {
+					if r.Sealed && int(messages.Add(1)) <= refusals {
+						return problem.Busy
+					}
+					return nil
+				}
+				f.Engine = func(ctx context.Context, _ *fabrictest.Question, _ fabrictest.Writer) error {
+					return sleep.For(ctx, time.Hour)
+				}
+				p.fail("question", want)
 			})
 		})
 	}
