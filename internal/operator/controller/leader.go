@@ -281,7 +281,7 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 	}
 	if len(d.evicted) > 0 {
 		l.evictions.Add(int64(len(d.evicted)))
-		l.env.Log.Warn("sick seats were taken out", "seats", manifest.NewRoster(d.evicted...))
+		l.env.Log.Warn("sick seats were taken out", "seats", manifest.NewRoster(d.evicted...), "out_of_reach", l.watch.picture.Load().LostAmong(d.evicted))
 	}
 	return nil
 }

@@ -106,6 +106,16 @@ func (p *Picture) Seat(i int) Seat {
 	return unknown
 }
 
+// LostAmong counts the seats that the gateways do not reach.
+func (p *Picture) LostAmong(seats []attest.Seat) (n int) {
+	for _, seat := range seats {
+		if p.Seat(int(seat)).Reach == Lost {
+			n++
+		}
+	}
+	return n
+}
+
 // A Table gathers what the fleet says. It is not safe for concurrent use.
 type Table struct {
 	// Atlas and Outheard may be changed between calls.
@@ -157,9 +167,12 @@ type record struct {
 	changedAt    time.Time // when Running, Ready or Crashes last did
 	missedFor    time.Duration
 	unreachedFor time.Duration
-	roseAt       time.Time // when it last came up in a start
-	missedAt     time.Time // when some gateway first lost the seat, if one still misses it
-	droppedAt    time.Time // when a gateway's report last left it out, after one that had it
+	lostFor      time.Duration // by most gateways
+	late         bool          // it is spared, since its machine stands
+	roseAt       time.Time     // when it last came up in a start
+	missedAt     time.Time     // when some gateway first lost the seat, if one still misses it
+	droppedAt    time.Time     // when a gateway's report last left it out, after one that had it
+	regainedAt   time.Time     // when one last had it again, soon after that
 }
 
 // New returns the table of a leader whose term begins now.
@@ -284,7 +297,7 @@ func (t *Table) judge(now time.Time, elapsed time.Duration, pool *trend, region 
 	jury.lost = t.timeGateways(pool, jury, elapsed)
 	p.Gateways = jury.size()
 	missing := make([]bool, len(listed))
-	demand := 0.0
+	demand, machines := 0.0, machineCount{table: t, now: now, seats: seats, listed: listed}
 	for i, seat := range seats {
 		r, s, jury := &t.seats[seat], &p.Seats[i], t.juryFor(now, seat, jury)
 		if !p.Deaf {
@@ -292,7 +305,8 @@ func (t *Table) judge(now time.Time, elapsed time.Duration, pool *trend, region 
 		}
 		*s = Seat{SeatHealth: r.SeatHealth, Zone: r.zone, Heard: t.heard(now, r), Silent: r.quiet >= t.patience()}
 		s.Gone, s.Quiet = t.gone(r) && !t.Outheard, r.quiet
-		s.Reach = jury.reach(seat, s, r.Ready && !t.overdue(now, r))
+		vouched := r.Ready && !t.overdue(now, r)
+		s.Reach = machines.judge(jury, r, jury.reach(seat, s, vouched), vouched, elapsed)
 		s.Gone = s.Gone && (s.Reach != Reached || t.awake-r.awakeAt >= handOverAfter)
 		s.Missed = jury.missedByAll(seat)
 		r.missedFor += elapsed

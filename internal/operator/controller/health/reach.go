@@ -20,6 +20,8 @@ const (
 	firstReport = 2 * time.Second
 	// A zone is suspect while two of its listed seats were first missed within newsTime.
 	newsTime = time.Second
+	// Each seat that a zone or a machine has lost makes suspectsPerLoss of its others suspect.
+	suspectsPerLoss = 16
 	// mostLate bounds the seats that are suspect only because their platforms are late, as all are for a leader that is cut off.
 	mostLate = 64
 )
@@ -59,6 +61,11 @@ func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
 		for _, seat := range last.reached.Without(r.Reached).Seats() {
 			if int(seat) < len(t.seats) {
 				t.seats[seat].droppedAt = now
+			}
+		}
+		for _, seat := range r.Reached.Without(last.reached).Seats() {
+			if int(seat) < len(t.seats) && now.Sub(t.seats[seat].droppedAt) < congestedFor {
+				t.seats[seat].regainedAt = now
 			}
 		}
 	}
@@ -249,12 +256,15 @@ func (t tally) reaching(seat attest.Seat) (n int) {
 	return n
 }
 
-// suspect returns the listed seats that some gateway has lost, whose platform is late, or whose
-// zone is losing seats.
+// suspect returns the listed seats that some gateway has lost, and samples of those whose platform is late,
+// or whose machine or zone is losing seats.
 func (t *Table) suspect(now time.Time, seats []attest.Seat, listed []bool, j jury) (suspects []attest.Seat) {
-	losses := map[string]int{}
+	losses, spared := map[string]int{}, map[string]int{}
 	for i, seat := range seats {
 		r := &t.seats[seat]
+		if r.late && listed[i] {
+			spared[r.platform]++
+		}
 		switch {
 		case !listed[i] || j.ofCounted.reaching(seat) == len(j.counted):
 			r.missedAt = time.Time{}
@@ -268,23 +278,42 @@ func (t *Table) suspect(now time.Time, seats []attest.Seat, listed []bool, j jur
 		}
 	}
 	var late []attest.Seat
+	inZone, onMachine := map[string][]attest.Seat{}, map[string][]attest.Seat{}
 	for i, seat := range seats {
 		switch r := &t.seats[seat]; {
 		case !listed[i]:
-		case !r.missedAt.IsZero() || losses[r.zone] > 1:
+		case !r.missedAt.IsZero():
 			suspects = append(suspects, seat)
+		case spared[r.platform] > 0:
+			onMachine[r.platform] = append(onMachine[r.platform], seat)
+		case losses[r.zone] > 1:
+			inZone[r.zone] = append(inZone[r.zone], seat)
 		case t.overdue(now, r):
 			late = append(late, seat)
 		}
 	}
-	// Every gateway pings every suspect. A lost zone shows in a sample of the late ones, and is then suspect as a whole.
+	// Every gateway pings every suspect, and those pongs can make the queue behind which it loses more seats. So suspicion
+	// spreads only as fast as it is borne out. A lost zone shows in a sample, and is suspect as a whole a round or two later.
 	t.rounds++
-	for step, i := (len(late)+mostLate-1)/mostLate, 0; i < len(late); i += step {
+	for platform, others := range onMachine {
+		suspects = t.appendSample(suspects, others, suspectsPerLoss*spared[platform])
+	}
+	for zone, others := range inZone {
+		suspects = t.appendSample(suspects, others, suspectsPerLoss*losses[zone])
+	}
+	for _, seat := range t.appendSample(nil, late, mostLate) {
 		// A heartbeat that waits to be read, as after a pause of the leader, is not late.
-		seat := late[(i+t.rounds)%len(late)]
 		if s := t.seats[seat].session; s == nil || !s.Unread() {
 			suspects = append(suspects, seat)
 		}
 	}
 	return suspects
+}
+
+// appendSample appends at most so many seats, and others in each round.
+func (t *Table) appendSample(dst, among []attest.Seat, most int) []attest.Seat {
+	for step, i := (len(among)+most-1)/most, 0; i < len(among); i += step {
+		dst = append(dst, among[(i+t.rounds)%len(among)])
+	}
+	return dst
 }

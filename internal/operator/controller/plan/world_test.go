@@ -294,7 +294,7 @@ func (w *world) talk() {
 		} else if m.open > 0 {
 			h.Load, h.Slots = float64(m.open)/64, 64
 		}
-		from := health.Platform{Serves: func(s uint32) bool { return s == uint32(i) }}
+		from := health.Platform{Name: fmt.Sprint(i), Serves: func(s uint32) bool { return s == uint32(i) }}
 		w.table.Heartbeat(w.clock(), from, api.Heartbeat{Zone: "abc"[m.zone : m.zone+1], Seats: []api.SeatHealth{h}})
 	}
 	for g, gw := range w.gateways {
