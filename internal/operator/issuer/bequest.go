@@ -153,3 +153,10 @@ func (q *quota) decideBequest(b *bequest, answer error) (done bool) {
 	}
 	return q.inherited == nil
 }
+
+// awaitsBequest reports whether claimInherited may yet wait for the ledger. Once false, it stays so.
+func (q *quota) awaitsBequest() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.inherited != nil
+}

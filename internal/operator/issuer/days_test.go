@@ -96,7 +96,7 @@ func newFleetOf(t *testing.T, issuers, quota int) *fleet {
 	}
 	for i := range issuers {
 		others := func() []serve.Endpoint { return slices.Concat(all[i+1:], all[:i]) }
-		f.issuers = append(f.issuers, newServer(serve.NewEnv("issuer"), f, newFixture(t, 1).accounts, newQuota(f, uint32(quota)), peers{&http.Client{Transport: f}, others}))
+		f.issuers = append(f.issuers, newServer(serve.NewEnv("issuer"), f, newFixture(t, 1).accounts, newQuota(f, uint32(quota)), peers{client: &http.Client{Transport: f}, list: others}))
 		f.issuers[i].env.Now, f.issuers[i].quota.name = f.witnessed, fmt.Sprint(i)
 	}
 	return f

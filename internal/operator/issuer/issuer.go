@@ -117,9 +117,8 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 			env.Log.Warn("cannot store the accounts' credit", "error", err)
 		}
 	}()
-	client, hangUp := callIssuers(id)
-	defer hangUp()
-	others := peers{client, func() []serve.Endpoint { return inZones(ring.Peers(), *zones.Load()) }}
+	others := callIssuers(id, func() []serve.Endpoint { return inZones(ring.Peers(), *zones.Load()) })
+	defer others.sessions.Close()
 	accounts.AskPeers(others.client, others.list)
 	s := newServer(env, logged{log, ring, spends}, accounts, quota, others)
 	bulk := id.HTTPClient(mtls.Issuer) // so that a list of megabytes holds up no query for credit
@@ -160,7 +159,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g.Go(func() error {
 		return serve.PublicOn(ctx, env, l, public, c.Origins.Handler(gate.Handler(s.publicHandler())))
 	})
-	g.Go(func() error { return listenToServers(ctx, c.Listen, id, private) })
+	g.Go(func() error { return s.listenToServers(ctx, c.Listen, id, private) })
 	g.Go(func() error { return log.Run(ctx) })
 	g.Go(func() error { deputy.Run(ctx); return nil })
 	g.Go(func() error { accounts.Run(ctx); return nil })

@@ -78,6 +78,8 @@ type tallyReply struct {
 // peers is the other issuers.
 type peers struct {
 	client *http.Client
+	// sessions, unless it is nil, is the client's transport.
+	sessions *session.Transport
 	// list returns nil while they are unknown.
 	list func() []serve.Endpoint
 }
@@ -87,20 +89,45 @@ func inZones(issuers []serve.Endpoint, zones []string) []serve.Endpoint {
 	return slices.DeleteFunc(issuers, func(e serve.Endpoint) bool { return zones != nil && !slices.Contains(zones, e.Zone) })
 }
 
-// ask asks the listed peers at once, and hands each reply to got, on a goroutine of its own. The channel has one value for each
+// ask asks the listed peers at once, and hands each reply to got, which must not wait. The channel has one value for each
 // peer, which is zero if it has failed.
 func (p peers) ask(ctx context.Context, list []serve.Endpoint, query tallyQuery, got func(serve.Endpoint, tallyReply)) <-chan tallyReply {
 	all := make(chan tallyReply, len(list))
 	body, _ := json.Marshal(query) // it holds only numbers
 	for _, peer := range list {
-		go func() {
-			economy.GrowStack()
-			reply := p.call(context.WithoutCancel(ctx), peer, body)
+		done := func(reply tallyReply) {
 			got(peer, reply)
 			all <- reply
-		}()
+		}
+		request := func() {
+			economy.GrowStack()
+			done(p.call(context.WithoutCancel(ctx), peer, body))
+		}
+		open := p.sessionWith(peer)
+		if open == nil || query.Want > 0 { // A peer may have to wait before it lends credit.
+			go request()
+			continue
+		}
+		open.Query(body, peerTimeout, func(answer []byte, err error) {
+			switch {
+			case err != nil:
+				done(tallyReply{})
+			case len(answer) == 0:
+				go request()
+			default:
+				done(parseReply(peer, answer))
+			}
+		})
 	}
 	return all
+}
+
+// sessionWith returns nil for a peer of 3c689641, and for one that a request has yet to reach.
+func (p peers) sessionWith(peer serve.Endpoint) *session.Client {
+	if p.sessions == nil {
+		return nil
+	}
+	return p.sessions.Session(peer.Address())
 }
 
 func (p peers) call(ctx context.Context, peer serve.Endpoint, query []byte) (reply tallyReply) {
@@ -111,7 +138,15 @@ func (p peers) call(ctx context.Context, peer serve.Endpoint, query []byte) (rep
 		return tallyReply{}
 	}
 	defer resp.Body.Close()
-	if json.NewDecoder(io.LimitReader(resp.Body, maxTallySize)).Decode(&reply) != nil {
+	body, err := io.ReadAll(io.LimitReader(resp.Body, maxTallySize))
+	if err != nil {
+		return tallyReply{}
+	}
+	return parseReply(peer, body)
+}
+
+func parseReply(peer serve.Endpoint, body []byte) (reply tallyReply) {
+	if json.Unmarshal(body, &reply) != nil {
 		return tallyReply{}
 	}
 	reply.from, reply.heard = peer.Name, true
@@ -134,6 +169,21 @@ func (s *server) serveTally(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(reply) // the peer asks again
+}
+
+// answerAtOnce is serveTally for a session's query. If this issuer would have to wait or to refuse, it returns
+// nothing, and the peer sends the same as a request.
+func (s *server) answerAtOnce(body []byte) []byte {
+	var query tallyQuery
+	if json.Unmarshal(body, &query) != nil || query.Want > 0 || query.FirstWant > 0 || s.quota.awaitsBequest() {
+		return nil
+	}
+	reply, err := s.answer(context.Background(), query)
+	if err != nil {
+		return nil
+	}
+	answer, _ := json.Marshal(reply) // it holds only numbers and names
+	return answer
 }
 
 func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, error) {

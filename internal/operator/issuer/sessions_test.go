@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,14 +27,19 @@ func TestIssuersCallOverSessionsUnlessOneIsOfTheLastRelease(t *testing.T) {
 		client := id.HTTPClient(mtls.Issuer)
 		return client, client.CloseIdleConnections
 	}
+	callNow := func(id *mtls.Identity) (*http.Client, func()) {
+		p := callIssuers(id, nil)
+		return p.client, p.sessions.Close
+	}
+	listenNow := new(server).listenToServers
 	for name, c := range map[string]struct {
 		listen func(context.Context, string, *mtls.Identity, http.Handler) error
 		call   func(*mtls.Identity) (*http.Client, func())
 		want   string
 	}{
-		"both new":   {listenToServers, callIssuers, "caller true"},
-		"old server": {listenAsBefore, callIssuers, "caller false"},
-		"old caller": {listenToServers, callAsBefore, "caller false"},
+		"both new":   {listenNow, callNow, "caller true"},
+		"old server": {listenAsBefore, callNow, "caller false"},
+		"old caller": {listenNow, callAsBefore, "caller false"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simhost.Run(t, func(t *testing.T) {
@@ -61,4 +68,47 @@ func TestIssuersCallOverSessionsUnlessOneIsOfTheLastRelease(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnIssuerAsksByQueryUnlessItsPeerMustWaitOrRefuse(t *testing.T) {
+	peer := newFixture(t, 40).server
+	simhost.Run(t, func(t *testing.T) {
+		party, addr := mtlstest.New(t), mtlstest.FreeAddr(t)
+		var requests atomic.Int32
+		h := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			requests.Add(1)
+			peer.serveTally(w, r)
+		})
+		ctx, stop := context.WithCancel(simhost.Context(t))
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		defer stop()
+		id := party.Identity(mtls.Issuer, "peer")
+		serving.Go(func() { peer.listenToServers(ctx, addr, id, mtls.Allow(h, mtls.Issuer)) })
+		time.Sleep(time.Second)
+
+		query := tallyQuery{Number: 7, Daily: 40, Counts: counts{"third": 8}}
+		expect := func(p peers, query tallyQuery, heard bool, inRequests int32) {
+			t.Helper()
+			reply := <-p.ask(ctx, []serve.Endpoint{{Name: "peer", Addr: addr}}, query, func(serve.Endpoint, tallyReply) {})
+			if n := requests.Swap(0); reply.heard != heard || heard && reply.Counts["third"] != 8 || n != inRequests {
+				t.Errorf("after %d requests: %+v", n, reply)
+			}
+		}
+		caller := callIssuers(party.Identity(mtls.Issuer, "caller"), nil)
+		defer caller.sessions.Close()
+		expect(caller, query, true, 1) // This opens the session.
+		expect(caller, query, true, 0)
+		expect(caller, tallyQuery{}, false, 1)
+
+		stranger := callIssuers(party.Identity(mtls.Gateway, "stranger"), nil)
+		defer stranger.sessions.Close()
+		expect(stranger, query, false, 0)
+		expect(stranger, query, false, 0)
+
+		peer.quota.mu.Lock()
+		peer.quota.inherited = &bequest{Day: math.MaxUint32}
+		peer.quota.mu.Unlock()
+		expect(caller, query, true, 1)
+	})
 }

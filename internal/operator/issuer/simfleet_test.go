@@ -105,9 +105,9 @@ func (f *simFleet) makeIssuer(s *simServer) {
 	id, dir := f.party.Identity(mtls.Issuer, s.Name), f.t.TempDir()
 	others := slices.DeleteFunc(endpoints(f.issuers), func(e serve.Endpoint) bool { return e == s.Endpoint })
 	s.run = func(ctx context.Context, env serve.Env) error {
-		spends, client := must(ledger.NewClient(f.ledgers, id, env)), id.HTTPClient(mtls.Issuer)
+		spends, peers := must(ledger.NewClient(f.ledgers, id, env)), callIssuers(id, func() []serve.Endpoint { return others })
 		defer spends.Close()
-		defer client.CloseIdleConnections()
+		defer peers.sessions.Close()
 		q := newQuota(spends, DefaultDailyQuota)
 		q.name = s.Name
 		q.inherit(dir)
@@ -115,11 +115,11 @@ func (f *simFleet) makeIssuer(s *simServer) {
 		var keeping sync.WaitGroup
 		defer keeping.Wait()
 		keeping.Go(func() { q.keepSpares(ctx, files, env.Log) })
-		issuer := newServer(env, f.fixture, f.accounts, q, peers{client, func() []serve.Endpoint { return others }})
+		issuer := newServer(env, f.fixture, f.accounts, q, peers)
 		keeping.Go(func() { issuer.repeatQueries(ctx) })
 		s.set(issuer)
 		defer s.set(nil)
-		must(0, serve.HTTP(ctx, s.Addr, id.ServerConfig(), http.HandlerFunc(issuer.serveTally)))
+		must(0, issuer.listenToServers(ctx, s.Addr, id, http.HandlerFunc(issuer.serveTally)))
 		return q.bequeath(dir)
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +22,7 @@ type Client struct {
 	err     error // why done was closed
 
 	mu       sync.Mutex
-	calls    map[uint32]chan []byte
+	calls    map[uint32]func(response []byte, err error)
 	lastCall uint32
 	asker    chan []byte // gets the next notice, unless it is nil
 	patience time.Duration
@@ -29,7 +31,7 @@ type Client struct {
 }
 
 func newClient(conn *tls.Conn, patience time.Duration) *Client {
-	return &Client{wire: newWire(conn), notices: make(chan []byte, 1), done: make(chan struct{}), calls: map[uint32]chan []byte{}, patience: patience}
+	return &Client{wire: newWire(conn), notices: make(chan []byte, 1), done: make(chan struct{}), calls: map[uint32]func([]byte, error){}, patience: patience}
 }
 
 // Notices gives the server's notices, in order. One that has not been taken when the next comes is dropped.
@@ -86,17 +88,12 @@ func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	reply := make(chan []byte, 1)
-	c.mu.Lock()
-	c.lastCall++
-	call := c.lastCall
-	c.calls[call] = reply
-	c.await()
-	c.mu.Unlock()
-	defer func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.calls, call)
-	}()
+	call := c.expect(func(response []byte, err error) {
+		if err == nil {
+			reply <- response
+		}
+	})
+	defer c.end(call, nil, context.Canceled)
 	if err := c.send(frame{frameRequest, call, encoded.Bytes()}, nil); err != nil {
 		return nil, err
 	}
@@ -107,6 +104,27 @@ func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, c.err
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
+	}
+}
+
+// expect numbers a call, whose response goes to done.
+func (c *Client) expect(done func([]byte, error)) (call uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastCall++
+	c.calls[c.lastCall] = done
+	c.await()
+	return c.lastCall
+}
+
+// end gives a call its outcome, unless it has had one.
+func (c *Client) end(call uint32, response []byte, err error) {
+	c.mu.Lock()
+	done := c.calls[call]
+	delete(c.calls, call)
+	c.mu.Unlock()
+	if done != nil {
+		done(response, err)
 	}
 }
 
@@ -131,18 +149,31 @@ func (c *Client) Close() error {
 
 // receive reads until the session ends.
 func (c *Client) receive() {
+	defer c.failCalls()
 	defer close(c.done)
 	defer c.abort()
 	for {
 		f, err := readFrame(patientReader{c})
-		if err == nil && f.kind == frameRequest {
+		if err == nil && (f.kind == frameRequest || f.kind == frameQuery) {
 			err = errProtocol
 		}
 		if err != nil {
 			c.err = fmt.Errorf("the session has ended: %w", err)
 			return
 		}
-		c.deliver(f)
+		if c.deliver(f); f.kind == frameResponse {
+			c.end(f.call, f.payload, nil)
+		}
+	}
+}
+
+// failCalls follows the session's end. A call that begins later fails to be sent.
+func (c *Client) failCalls() {
+	c.mu.Lock()
+	open := slices.Sorted(maps.Keys(c.calls))
+	c.mu.Unlock()
+	for _, call := range open {
+		c.end(call, nil, c.err)
 	}
 }
 
@@ -160,12 +191,13 @@ func (r patientReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// deliver notes that the server was heard, and passes a notice on.
 func (c *Client) deliver(f frame) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.waiting = false
 	_ = sock.Under(c.conn).SetReadDeadline(time.Time{}) // if it is closed, the next read fails
-	switch reply := c.calls[f.call]; {
+	switch {
 	case f.kind == frameNotice && c.asker != nil:
 		c.asker <- f.payload
 		c.asker = nil
@@ -175,8 +207,5 @@ func (c *Client) deliver(f frame) {
 		default:
 		}
 		c.notices <- f.payload
-	case reply != nil:
-		delete(c.calls, f.call)
-		reply <- f.payload
 	}
 }

@@ -37,6 +37,8 @@ type Server struct {
 	Handler http.Handler
 	// Attend returns what takes one caller's notices.
 	Attend func(*Caller) Listener
+	// Answer, if set, takes queries. The caller's later messages wait for it, and an error ends the session.
+	Answer func(c *Caller, query []byte) ([]byte, error)
 	// Yield is for a server whose other work is more urgent than its thousands of callers. Each role's messages then take turns with that work.
 	Yield bool
 
@@ -86,6 +88,10 @@ func (s *Server) Accept(ctx context.Context, conn *tls.Conn) {
 	}
 	c.reading.Store(true) // A message may have come with the handshake.
 	c.listener, c.release = s.Attend(c), context.AfterFunc(ctx, c.abort)
+	if s.Answer != nil {
+		go c.serveQueries()
+		return
+	}
 	c.serve()
 }
 
@@ -145,6 +151,8 @@ func (c *Caller) take(kind byte) error {
 		return errProtocol
 	case kind == frameNotice:
 		return c.listener.Hear(f.payload)
+	case kind == frameQuery:
+		return c.answerQuery(f)
 	}
 	select {
 	case c.running <- struct{}{}:

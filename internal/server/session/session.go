@@ -29,6 +29,7 @@ const (
 	frameNotice   = 0
 	frameRequest  = 1
 	frameResponse = 2
+	frameQuery    = 3
 )
 
 var (
@@ -72,7 +73,7 @@ func readRest(r io.Reader, kind byte) (frame, error) {
 		return frame{}, err
 	}
 	f, size := frame{kind: kind, call: binary.BigEndian.Uint32(header[:])}, binary.BigEndian.Uint32(header[4:])
-	if f.kind > frameResponse || f.kind == frameNotice && f.call != 0 || size > MaxMessage {
+	if f.kind > frameQuery || f.kind == frameNotice && f.call != 0 || size > MaxMessage {
 		return frame{}, errProtocol
 	}
 	f.payload = make([]byte, size)

@@ -31,6 +31,7 @@ type pair struct {
 	addr     string
 	party    *mtlstest.Party
 	handler  http.HandlerFunc
+	answer   func(*session.Caller, []byte) ([]byte, error)
 	sessions atomic.Int64
 	removed  atomic.Bool
 }
@@ -63,7 +64,7 @@ func (p *pair) start(withSessions bool) (stop func()) {
 		}
 		return nil
 	}
-	sessions := &session.Server{Admit: admit, Handler: p.handler, Yield: true, Attend: func(c *session.Caller) session.Listener { return echo{c} }}
+	sessions := &session.Server{Admit: admit, Handler: p.handler, Yield: true, Answer: p.answer, Attend: func(c *session.Caller) session.Listener { return echo{c} }}
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		if !withSessions {
