@@ -12,11 +12,10 @@ type Kernel struct {
 	Name string
 
 	lanes, limbs, limbBits int
-	// friendly says that the kernel works modulo a multiple of the modulus that is -1 modulo
-	// 2^limbBits. Each step of a reduction then waits for one multiplication, and not for three.
-	friendly bool
+	// constants, if set, returns the limbs that the kernel takes in place of the modulus's own.
+	constants func(m *big.Int, k0 uint64) []uint64
 
-	// mul sets z to a number below 2m that is x·y/R mod m, if x·y is below m·R. z may be x or y.
+	// mul sets z to a number below 3m that is x·y/R mod m, if x·y is below m·R. z may be x or y.
 	mul func(m *modulus, z, x, y numbers)
 	// square is mul(m, z, z, z).
 	square func(m *modulus, z numbers)
@@ -34,20 +33,19 @@ type numbers []uint64
 type modulus struct {
 	m       numbers
 	k0      uint64   // -1/m modulo 2^limbBits
-	scratch []uint64 // twice the size of m
+	scratch []uint64 // three times numbers
 }
 
 func (k *Kernel) mask() uint64 { return 1<<k.limbBits - 1 }
 
-// prepare returns the modulus that the kernel works with in place of m, and its k0.
-func (k *Kernel) prepare(m *big.Int) (working *big.Int, k0 uint64) {
+// prepare returns a modulus without its scratch. It does not take constant time.
+func (k *Kernel) prepare(m *big.Int) modulus {
 	base := twoTo(k.limbBits)
-	inverse := new(big.Int).ModInverse(m, base)
-	inverse.Sub(base, inverse)
-	if k.friendly {
-		return inverse.Mul(inverse, m), 1
+	k0 := new(big.Int).Sub(base, new(big.Int).ModInverse(m, base)).Uint64()
+	if k.constants != nil {
+		return modulus{m: k.spread(k.constants(m, k0)), k0: k0}
 	}
-	return m, inverse.Uint64()
+	return modulus{m: k.inEveryLane(m), k0: k0}
 }
 
 // allocate returns room for n times numbers. It begins on a cache line, so that no vector lies across two.
@@ -59,14 +57,25 @@ func (k *Kernel) allocate(n int) []uint64 {
 	return room[skip:][:size]
 }
 
-func (k *Kernel) inEveryLane(x *big.Int) numbers {
-	var b Block
-	x.FillBytes(b[:])
-	z := k.allocate(1)
-	for lane := range k.lanes {
-		k.store(z, lane, &b, 0)
+func (k *Kernel) inEveryLane(x *big.Int) numbers { return k.spread(limbsOf(x, k.limbs, k.limbBits)) }
+
+// spread puts each limb in every lane.
+func (k *Kernel) spread(limbs []uint64) numbers {
+	z := k.allocate((len(limbs) + k.limbs - 1) / k.limbs)
+	for i := range len(limbs) * k.lanes {
+		z[i] = limbs[i/k.lanes]
 	}
 	return z
+}
+
+// limbsOf returns the n lowest limbs of x, the lowest first.
+func limbsOf(x *big.Int, n, bits int) []uint64 {
+	limbs, mask := make([]uint64, n), new(big.Int).SetUint64(1<<bits-1)
+	for i := range limbs {
+		limb := new(big.Int).Rsh(x, uint(i*bits))
+		limbs[i] = limb.And(limb, mask).Uint64()
+	}
+	return limbs
 }
 
 // add adds x to z. The sums must be below R.

@@ -3,7 +3,7 @@
 //
 // filippo.io/bigmod has fast paths only for 1,024 bits and more, and works on one number at
 // a time. Here a number has a fixed size, and limbs so short that a whole column of products
-// is added up with no carry out. Nothing is reduced further than below twice the modulus.
+// is added up with no carry out. Nothing is reduced further than below three times the modulus.
 // A Kernel with vector instructions raises several numbers for the cost of one. No branch or
 // address depends on the exponent, the modulus or the base.
 package mont
@@ -19,7 +19,7 @@ const (
 	// MaxBits bounds a modulus, which leaves every Kernel room for unreduced values.
 	MaxBits = 688
 	// PowerBits bounds what Exp returns.
-	PowerBits = 720
+	PowerBits = MaxBits + 2
 
 	// pieces is how many numbers it takes to hold a Block.
 	pieces = 3
@@ -51,7 +51,7 @@ type workspace struct {
 // length is not secret and is not zero. Unlike Exp it does not take constant time.
 func NewPower(k *Kernel, m *big.Int, exponent []byte) *Power {
 	p := &Power{kernel: k, one: k.inEveryLane(big.NewInt(1))}
-	working, k0 := k.prepare(m)
+	prepared := k.prepare(m)
 	for i := range p.scale {
 		power := twoTo((i + 2) * k.limbs * k.limbBits)
 		p.scale[i] = k.inEveryLane(power.Mod(power, m))
@@ -60,7 +60,7 @@ func NewPower(k *Kernel, m *big.Int, exponent []byte) *Power {
 		p.digits = append(p.digits, uint64(b>>window), uint64(b%tableSize))
 	}
 	p.workspaces.New = func() any {
-		return &workspace{modulus{k.inEveryLane(working), k0, k.allocate(2)}, k.allocate(1), k.allocate(1), k.allocate(tableSize)}
+		return &workspace{modulus{prepared.m, prepared.k0, k.allocate(3)}, k.allocate(1), k.allocate(1), k.allocate(tableSize)}
 	}
 	return p
 }

@@ -19,7 +19,7 @@ func check(t *testing.T, m *big.Int, exponent []byte, bases ...Block) {
 		powers := NewPower(k, m, exponent).Exp(bases)
 		for i, x := range bases {
 			got := new(big.Int).SetBytes(powers[i][:])
-			if got.BitLen() > 720 || got.Mod(got, m).Cmp(want[i]) != 0 {
+			if got.BitLen() > PowerBits || got.Mod(got, m).Cmp(want[i]) != 0 {
 				t.Fatalf("%s: %x ^ %x mod %x: got %x, want %x", k.Name, x, exponent, m, powers[i], want[i])
 			}
 		}
@@ -86,7 +86,8 @@ func TestNoColumnOverflows(t *testing.T) {
 	for _, k := range Kernels() {
 		bits := k.limbs * k.limbBits
 		m, x := new(big.Int).Sub(twoTo(bits-8), big.NewInt(1)), new(big.Int).Sub(twoTo(bits-5), big.NewInt(1))
-		mod := &modulus{k.inEveryLane(m), 1, k.allocate(2)}
+		mod := new(k.prepare(m))
+		mod.scratch = k.allocate(3)
 		product, squared := k.inEveryLane(x), k.inEveryLane(x)
 		k.mul(mod, product, product, product)
 		k.square(mod, squared)
@@ -96,6 +97,18 @@ func TestNoColumnOverflows(t *testing.T) {
 		got.Lsh(got, uint(bits)).Mod(got, m)
 		if !reduced || !slices.Equal(squared, product) || got.Cmp(x.Exp(x, big.NewInt(2), m)) != 0 {
 			t.Errorf("%s: the product is %x, and the square %x", k.Name, product, squared)
+		}
+	}
+}
+
+// The multiple of the modulus that AVX2 reduces by has the largest limbs too, or the largest differences between them.
+func TestNoColumnOverflowsWithAnyMultipleOfTheModulus(t *testing.T) {
+	for _, pattern := range []byte{0xff, 0x00, 0xf0} {
+		for _, low := range []int64{1, 3, 1<<29 + 1, 1<<29 - 3} {
+			m := new(big.Int).SetBytes(bytes.Repeat([]byte{0xff, 0xff, 0xff, 0xff, pattern, pattern, pattern}, 13)[:MaxBits/8])
+			m.Rsh(m, 58).Lsh(m, 58).Add(m, big.NewInt(low))
+			less := new(big.Int).Sub(m, big.NewInt(1))
+			check(t, m, awkward(MaxBits/8), blockOf(less.Bytes()), Block(bytes.Repeat([]byte{0xff}, len(Block{}))), Block(awkward(len(Block{}))))
 		}
 	}
 }

@@ -3,6 +3,8 @@
 package mont
 
 import (
+	"math/big"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
@@ -43,25 +45,43 @@ var withIFMA = &Kernel{
 }
 
 // A quad is four numbers side by side. AVX2 multiplies 32 bits by 32, and with limbs of 29 a
-// column's 50 products fit in 64.
-type quad = [25][4]uint64
+// column's 48 products fit in 64.
+type quad = [quadLimbs][4]uint64
+
+const quadLimbs, quadLimbBits = 24, 29
+
+// A quadModulus has the constants of the reduction that _gen describes, each in all four lanes: the modulus, k0, f,
+// and then v[i]-v[j] for each j and each i below it.
+type quadModulus = [quadLimbs + 1 + (quadLimbs + 1) + (quadLimbs-1)*(quadLimbs-2)/2][4]uint64
+
+// quadConstants lists the limbs of a quadModulus.
+func quadConstants(m *big.Int, k0 uint64) []uint64 {
+	f := limbsOf(new(big.Int).Mul(m, new(big.Int).SetUint64(k0)), quadLimbs+1, quadLimbBits)
+	all := slices.Concat(limbsOf(m, quadLimbs, quadLimbBits), []uint64{k0}, f)
+	for j, high := range f[2:] {
+		for _, low := range f[2:][:j] {
+			all = append(all, low-high)
+		}
+	}
+	return all
+}
 
 var withAVX2 = &Kernel{
-	Name: "AVX2", lanes: len(quad{}[0]), limbs: len(quad{}), limbBits: 29, friendly: true,
+	Name: "AVX2", lanes: len(quad{}[0]), limbs: quadLimbs, limbBits: quadLimbBits, constants: quadConstants,
 	mul: func(m *modulus, z, x, y numbers) {
-		mulAVX2(as[quad](z), as[quad](m.m), as[[2]quad](m.scratch), as[quad](x), as[quad](y))
+		mulAVX2(as[quad](z), as[quadModulus](m.m), as[[3]quad](m.scratch), as[quad](x), as[quad](y))
 	},
-	square: func(m *modulus, z numbers) { squareAVX2(as[quad](z), as[quad](m.m), as[[2]quad](m.scratch)) },
+	square: func(m *modulus, z numbers) { squareAVX2(as[quad](z), as[quadModulus](m.m), as[[3]quad](m.scratch)) },
 	choose: func(z numbers, table []uint64, index uint64) {
 		chooseAVX2(as[quad](z), as[[tableSize]quad](table), index)
 	},
 }
 
 //go:noescape
-func mulAVX2(z, m *quad, scratch *[2]quad, x, y *quad)
+func mulAVX2(z *quad, m *quadModulus, scratch *[3]quad, x, y *quad)
 
 //go:noescape
-func squareAVX2(z, m *quad, scratch *[2]quad)
+func squareAVX2(z *quad, m *quadModulus, scratch *[3]quad)
 
 //go:noescape
 func chooseAVX2(z *quad, table *[tableSize]quad, index uint64)
