@@ -29,7 +29,7 @@ type Client struct {
 
 	logs     []serve.Endpoint
 	http     *http.Client
-	sessions *session.Transport // under http, in a platform's or a gateway's client
+	sessions *session.Transport // under http, in a platform's, a gateway's or a ledger replica's client
 	// Only a platform's client has these. They fetch releases from other platforms, and from the replicas.
 	platforms, binaries *http.Client
 	known               replicas     // logs, and any that they have referred to

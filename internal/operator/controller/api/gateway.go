@@ -16,7 +16,7 @@ import (
 // reportPatience is how long a replica may leave a gateway's session without a word.
 const reportPatience = 3 * time.Second
 
-// NewGatewayClient is NewClient for one of hundreds of gateways, each of which calls every replica several times a second.
+// NewGatewayClient is NewClient for a gateway or a ledger replica, each of which calls every replica of the log several times a second.
 func NewGatewayClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
 	return NewClient(logs, id).over(session.NewTransport(func() *http.Transport { return id.Transport(mtls.Peer{Role: mtls.Log}) }))
 }
