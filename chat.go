@@ -19,8 +19,6 @@ import (
 // A name in the request's context outranks it. A request that repeats it with different names is [Rejected].
 const ChatHeader = "Blindlot-Chat"
 
-type chatKey struct{}
-
 // WithChat returns a context whose questions belong to the chat of that name, such as its ID in the app's database.
 // They go to one node whatever their words, until the chat has been idle for an hour or is a day old. A new name is a new chat,
 // with a draw of its own. So give each chat a name, and keep it for every turn and retry. An empty name is none.
@@ -31,17 +29,30 @@ func WithChat(ctx context.Context, name string) context.Context {
 	return context.WithValue(ctx, chatKey{}, name)
 }
 
-func chatName(ctx context.Context) string {
-	name, _ := ctx.Value(chatKey{}).(string)
+func nameIn(ctx context.Context, key any) string {
+	name, _ := ctx.Value(key).(string)
 	return name
 }
 
-func chatNameOf(req *http.Request) (string, error) {
-	name := req.Header.Get(ChatHeader)
-	if slices.ContainsFunc(req.Header.Values(ChatHeader), func(other string) bool { return other != name }) {
-		return "", errors.New("the request has " + ChatHeader + " headers that differ, and can belong to one chat only")
+// AnswerHeader names a request's answer as [WithAnswer] does, by the rules of [ChatHeader].
+const AnswerHeader = "Blindlot-Answer"
+
+// WithAnswer returns a context whose question's answer outlives the call and the app. The same request under the same name,
+// from any process with this Storage, reads the same answer from its start, with no token, until ten minutes after its end.
+// If the node no longer has it, the question is asked again, so always replace the text that came before.
+//
+// Nothing stops a named answer, not even Close. The name stays on the device, and a thief of the Storage can read the answer.
+func WithAnswer(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, answerKey{}, name)
+}
+
+// nameOf returns the name that a request's context gives under a key, or else a header.
+func nameOf(req *http.Request, key any, header string) (string, error) {
+	name := req.Header.Get(header)
+	if slices.ContainsFunc(req.Header.Values(header), func(other string) bool { return other != name }) {
+		return "", errors.New("the request has " + header + " headers that differ, and can have one such name only")
 	}
-	return cmp.Or(chatName(req.Context()), name), nil
+	return cmp.Or(nameIn(req.Context(), key), name), nil
 }
 
 // callerOf reads the headers in which SDKs send a key or an account.

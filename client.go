@@ -63,8 +63,11 @@ func newClient(cfg *Config, opts Options, watcher *client.Watcher) (*Client, err
 }
 
 type (
-	rawKey  struct{}
-	fileKey struct{}
+	rawKey    struct{}
+	chatKey   struct{}
+	answerKey struct{}
+	modelKey  struct{}
+	fileKey   struct{}
 )
 
 // WithRawBytes returns a context whose questions may be other bytes than text or a photo. Those are sent with any metadata in them.
@@ -72,7 +75,8 @@ func WithRawBytes(ctx context.Context) context.Context { return context.WithValu
 
 func (c *Client) plain(ctx context.Context, question []byte) client.Question {
 	raw, file := ctx.Value(rawKey{}) != nil, ctx.Value(fileKey{}) != nil
-	return client.Question{Body: question, Raw: raw, File: file, ChatName: chatName(ctx), Model: modelName(ctx), Final: true, MaxAttempts: c.maxAttempts}
+	chat, answer := nameIn(ctx, chatKey{}), nameIn(ctx, answerKey{})
+	return client.Question{Body: question, Raw: raw, File: file, ChatName: chat, AnswerName: answer, Model: modelName(ctx), Final: true, MaxAttempts: c.maxAttempts}
 }
 
 // Ask sends a question, which is UTF-8 text or a photo, and returns the whole answer. A photo loses its metadata first. For a file, use AskFile.
@@ -126,7 +130,7 @@ func (c *Client) PrepareChat(draft []byte) { c.PrepareChatContext(context.Backgr
 
 // PrepareChatContext is PrepareChat for a chat that ctx names. See [WithChat] and [Client.PrepareContext].
 func (c *Client) PrepareChatContext(ctx context.Context, draft []byte) {
-	c.client.PrepareDraft(ctx, client.Question{Body: draft, Chat: true, ChatName: chatName(ctx), Model: modelName(ctx)})
+	c.client.PrepareDraft(ctx, client.Question{Body: draft, Chat: true, ChatName: nameIn(ctx, chatKey{}), Model: modelName(ctx)})
 }
 
 // Refresh fetches and verifies the newest manifest. Questions do so by themselves.

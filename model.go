@@ -9,8 +9,6 @@ import (
 	"larchmere.example/blindlot/internal/phone/openai"
 )
 
-type modelKey struct{}
-
 // WithModel returns a context whose questions, preparations and [Client.Refill] are for the model of that name.
 // A request that names a model itself outranks it. With neither, a question is for the first pool's first model.
 //
@@ -19,10 +17,7 @@ func WithModel(ctx context.Context, name string) context.Context {
 	return context.WithValue(ctx, modelKey{}, name)
 }
 
-func modelName(ctx context.Context) string {
-	name, _ := ctx.Value(modelKey{}).(string)
-	return name
-}
+func modelName(ctx context.Context) string { return nameIn(ctx, modelKey{}) }
 
 // Models returns the names of the models that the app team has approved. A fleet that names none has one, called "blindlot".
 func (c *Client) Models(ctx context.Context) ([]string, error) {

@@ -28,11 +28,12 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, &Error{Code: Rejected, Err: err}
 	}
-	name, err := chatNameOf(req)
-	if err != nil {
+	name, chatErr := nameOf(req, chatKey{}, ChatHeader)
+	answer, err := nameOf(req, answerKey{}, AnswerHeader)
+	if err = cmp.Or(chatErr, err); err != nil {
 		return nil, &Error{Code: Rejected, Err: err}
 	}
-	q := client.Question{Body: body, Chat: true, ChatName: name, Headers: callerOf(req), Model: modelName(req.Context()), MaxAttempts: c.maxAttempts}
+	q := client.Question{Body: body, Chat: true, ChatName: name, AnswerName: answer, Headers: callerOf(req), Model: modelName(req.Context()), MaxAttempts: c.maxAttempts}
 	var translation *openai.Response
 	switch openai.RouteOf(req) {
 	case openai.Chat:

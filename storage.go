@@ -3,7 +3,7 @@ package blindlot
 import "larchmere.example/blindlot/internal/phone/device"
 
 // Storage holds a device's state: a few named records of some kilobytes, and up to 4,096 more if it has many open chats.
-// They hold no question or answer, but they do hold unspent tokens, so keep them private and out of backups.
+// They hold no question or answer, but they do hold unspent tokens and the secrets of named answers, so keep them private and out of backups.
 // If they may be restored all the same, keep the record "stamp" where no backup reaches: a state that comes back
 // without it loses its redraws. DirStorage does that by itself, also inside a Storage that encrypts its records.
 type Storage interface {

@@ -15,12 +15,13 @@ import (
 
 // A Call is one question, which another thread can cancel. Use it for one thing, once.
 type Call struct {
-	client   *client.Client
-	ctx      context.Context
-	cancel   context.CancelFunc
-	chatName string
-	raw      bool
-	file     bool
+	client     *client.Client
+	ctx        context.Context
+	cancel     context.CancelFunc
+	chatName   string
+	answerName string
+	raw        bool
+	file       bool
 }
 
 // NewCall starts a call that ends after the given time, or with 0 after the client's own limits.
@@ -38,6 +39,10 @@ func (c *Client) NewCall(timeoutMillis int64) *Call {
 // Calls under one name go to one node whatever their words, and a new name is a new chat. The name stays on the device.
 func (c *Call) NameChat(name string) { c.chatName = name }
 
+// NameAnswer lets the answer outlive the call and the app, so Cancel does not stop it. Call it before asking. The same request under
+// the same name reads the same answer from its start, until ten minutes after its end, and is otherwise asked again.
+func (c *Call) NameAnswer(name string) { c.answerName = name }
+
 // AllowRawBytes lets the question be other bytes than text or a photo. Those are sent with any metadata in them. Call it before asking.
 func (c *Call) AllowRawBytes() { c.raw = true }
 
@@ -46,7 +51,7 @@ func (c *Call) AllowRawBytes() { c.raw = true }
 func (c *Call) MarkAsFile() { c.file = true }
 
 func (c *Call) plain(question []byte) client.Question {
-	return client.Question{Body: question, Raw: c.raw, File: c.file, ChatName: c.chatName}
+	return client.Question{Body: question, Raw: c.raw, File: c.file, ChatName: c.chatName, AnswerName: c.answerName}
 }
 
 // Cancel ends the call, and frees the node.
@@ -114,7 +119,7 @@ func (c *Call) Chat(request []byte, listener Listener) (*Answer, error) {
 // post sends a chat completion request. The caller closes the stream.
 func (c *Call) post(request []byte) (stream *client.Stream, status int, err error) {
 	// On iOS the request's bytes are only lent, and a Reply outlives the call that brought them.
-	stream, err = c.client.Stream(c.ctx, client.Question{Body: bytes.Clone(request), Chat: true, ChatName: c.chatName})
+	stream, err = c.client.Stream(c.ctx, client.Question{Body: bytes.Clone(request), Chat: true, ChatName: c.chatName, AnswerName: c.answerName})
 	if err != nil {
 		return nil, 0, err
 	}

@@ -12,6 +12,7 @@ import (
 // A question is the argument of blindlot_send.
 type question struct {
 	Chat       string
+	Answer     string
 	Text       *string
 	Completion *string
 	Messages   []struct {
@@ -89,6 +90,7 @@ func (e *exchange) send(q question) (object, error) {
 		return nil, err
 	}
 	e.call.NameChat(q.Chat)
+	e.call.NameAnswer(q.Answer)
 	switch {
 	case q.Completion != nil:
 		answer, err := e.call.Chat([]byte(*q.Completion), nil)

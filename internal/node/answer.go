@@ -42,6 +42,8 @@ type answer struct {
 	resumable bool
 	// linger is how long the phone may sleep, if the node has granted that.
 	linger time.Duration
+	// named says that a later process of the app may come for the whole answer, if the node has granted that.
+	named bool
 
 	mu      sync.Mutex
 	changed sync.Cond // when output may be sealed again, or the answer has ended

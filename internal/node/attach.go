@@ -61,8 +61,8 @@ type tick struct {
 func (a *answer) begin(chunks *held.Answer[*answer], r *reader) {
 	a.chunks, a.counter, a.leftAt, a.grid = chunks, r.counter, time.Now(), r.grid
 	a.tickedAt = a.leftAt
-	if a.linger > timing.ReaderWait && !chunks.Linger(a.linger) {
-		a.linger = 0
+	if (a.named || a.linger > timing.ReaderWait) && !chunks.Linger(a.linger, a.named) {
+		a.linger, a.named = 0, false
 		a.addField(layout.Linger(timing.ReaderWait))
 	}
 	if r.follow(chunks, a, 0) {
@@ -204,7 +204,9 @@ func (a *answer) Tick(b *link.Batch, at, now time.Time) {
 	}
 	wait := timing.ReaderWait
 	if a.awaitsPart {
-		wait = partWait
+		wait = partWait // No later process has the part's key, so a name adds nothing to that.
+	} else if a.named {
+		wait = timing.NamedLife
 	}
 	farAhead := a.farAhead()
 	if farAhead {

@@ -163,7 +163,7 @@ func (m *message) start(b *link.Batch) error {
 		return errVacated
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	a := &answer{node: n, cancel: cancel, resumable: m.resume != nil, linger: u.linger}
+	a := &answer{node: n, cancel: cancel, resumable: m.resume != nil, linger: u.linger, named: u.named}
 	a.awaitsPart = !u.part().IsZero()
 	a.head.Status, a.changed.L = http.StatusOK, &a.mu
 

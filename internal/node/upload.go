@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -47,6 +48,7 @@ type upload struct {
 	// Once the envelope has ended, turn has what its fields tell the node, and header the fields for the engine.
 	turn   envelope.Turn
 	linger time.Duration
+	named  bool
 	header bhttp.Fields
 }
 
@@ -99,6 +101,7 @@ func (u *upload) add(p []byte, last bool) error {
 	if u.linger, err = unpack.Linger(u.decoder.Request.Header); err != nil {
 		return err
 	}
+	u.named = u.decoder.Request.Header.Get(layout.Named.Name) != ""
 	u.turn, u.header, err = unpack.ParseTurn(u.decoder.Request.Header)
 	if named := len(u.parts()); named < len(u.turn.Parts) || named < u.turn.HistoryParts {
 		return errPartsNamed

@@ -40,14 +40,15 @@ func (a *Answer[W]) Reserve(now time.Time) error {
 
 // Linger asks that a new answer be kept for a phone that may sleep for so long, and reports whether the extra budget
 // has room for that. If the time is over timing.Retention, the finished answer is kept for up to timing.MaxLinger.
-func (a *Answer[W]) Linger(sleep time.Duration) (granted bool) {
+// With whole, it is kept from its first chunk for timing.NamedLife, which a node that stops does not wait for.
+func (a *Answer[W]) Linger(sleep time.Duration, whole bool) (granted bool) {
 	t := a.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !a.named || !t.extra.fits(Promised) {
 		return false
 	}
-	a.linger = sleep
+	a.linger, a.whole = sleep, whole
 	a.reserve(&t.extra)
 	return true
 }
@@ -110,10 +111,14 @@ func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
 }
 
 // Unread returns the size of the chunks that the newest reader has not been given. The table never drops
-// those, so the caller stops appending well before they reach the Promised size.
+// those, so the caller stops appending well before they reach the Promised size. An answer that is kept whole
+// counts none while the table has room for it to grow, so that it ends and frees its slot without a reader.
 func (a *Answer[W]) Unread() int {
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
+	if next := a.size + Promised/2; a.whole && next < maxKept && (next < Promised || a.table.extra.fits(Promised/2)) {
+		return 0
+	}
 	return a.unread
 }
 

@@ -86,6 +86,7 @@ type Answer[W any] struct {
 	stopped   bool
 	cancelled bool
 	linger    time.Duration
+	whole     bool // see Linger
 	endedAt   time.Time
 }
 

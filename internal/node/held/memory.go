@@ -32,7 +32,7 @@ const (
 type Limits struct {
 	// Base is for the Promised size of each answer, from when it gets a slot until its phone has had time to read it.
 	Base int
-	// Extra is for answers that linger, for chunks beyond the Promised size, and for answers that Base has no room for.
+	// Extra is for answers that linger or are kept whole, for chunks beyond the Promised size, and for answers that Base has no room for.
 	Extra int
 }
 
@@ -129,7 +129,7 @@ func (a *Answer[W]) overKept() bool {
 		return true
 	case a.inExtra == 0:
 		return false
-	case a.first < a.arrived:
+	case a.first < a.arrived && !a.whole:
 		return extra.used > extra.limit/2
 	default:
 		return extra.used > extra.limit
@@ -151,6 +151,9 @@ func (a *Answer[W]) readingTime() time.Duration {
 
 // retention is the longest that an ended answer is promised.
 func (a *Answer[W]) retention() time.Duration {
+	if a.whole && !a.stopped {
+		return timing.NamedLife
+	}
 	if a.linger > timing.Retention && !a.stopped {
 		return timing.MaxLinger
 	}
@@ -164,7 +167,7 @@ func (a *Answer[W]) schedule(now time.Time) {
 	if !a.stopped {
 		a.promisedUntil = later(a.promisedUntil, a.endedAt.Add(a.readingTime()+a.linger))
 	}
-	if a.unread > 0 || a.promisedUntil.After(end) {
+	if a.unread > 0 || a.whole && !a.stopped || a.promisedUntil.After(end) {
 		a.promisedUntil = end
 	}
 	heap.Fix(&a.table.ended, a.heapIndex)

@@ -27,7 +27,7 @@ func fill(t *testing.T, table *Table[int], flushes int, linger time.Duration, no
 	for ; !table.Full(now); n++ {
 		_, a := start(t, table, now)
 		if linger > 0 {
-			a.Linger(linger)
+			a.Linger(linger, false)
 		}
 		write(a, flushes, true, now)
 	}
@@ -67,7 +67,7 @@ func TestAFullTableKeepsWhatItPromised(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			table := newTable(4, 4)
 			q, a := start(t, table, epoch)
-			if c.linger > 0 && !a.Linger(c.linger) {
+			if c.linger > 0 && !a.Linger(c.linger, false) {
 				t.Fatal("an empty table refused a linger")
 			}
 			if c.read {
@@ -189,7 +189,7 @@ func TestLongStreamsLeaveRoomForAnswersThatAreOnTheirWay(t *testing.T) {
 func TestAFullExtraBudgetRefusesTheExtrasAndStillAnswers(t *testing.T) {
 	table := newTable(4, 2)
 	for i := range 3 {
-		if _, a := start(t, table, epoch); a.Linger(timing.MaxLinger) != (i < 2) {
+		if _, a := start(t, table, epoch); a.Linger(timing.MaxLinger, false) != (i < 2) {
 			t.Errorf("linger %d was wrongly granted or refused", i)
 		}
 	}
@@ -243,7 +243,7 @@ func TestForgettingAnAnswerDoesNotCutOffItsReader(t *testing.T) {
 func TestALingeringAnswerIsKeptForTwoMinutes(t *testing.T) {
 	table := newTable(1, 1)
 	q, a := start(t, table, epoch)
-	a.Linger(timing.Retention + time.Second)
+	a.Linger(timing.Retention+time.Second, false)
 	write(a, 3, true, epoch)
 	if !resumes(table, q, 0, epoch.Add(timing.MaxLinger-time.Second)) || resumes(table, q, 0, epoch.Add(timing.MaxLinger)) {
 		t.Error("it was kept for another time")
@@ -280,7 +280,7 @@ func TestTheBooksBalanceWhateverHappens(t *testing.T) {
 			if !table.Full(now) {
 				q, a := start(t, table, now)
 				if runs = append(runs, run{q, a}); dice.IntN(4) == 0 {
-					a.Linger(90 * time.Second)
+					a.Linger(90*time.Second, false)
 				}
 			}
 			continue

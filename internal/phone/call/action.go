@@ -39,6 +39,9 @@ type KeepEvidence struct{ Conflict *view.Conflict }
 // ReviewEvidence follows a good view, which may refute such evidence. Own is the device's checkpoint.
 type ReviewEvidence struct{ Own treehead.Tree }
 
+// KeepAnswer asks to store a named answer's secret, before the envelope leaves. Report a failure with Abort.
+type KeepAnswer struct{ device.Answer }
+
 // Done ends the call, whose open requests the driver must abort. Err is nil if it has reached its goal, and otherwise an [*Error].
 type Done struct{ Err error }
 
@@ -52,6 +55,7 @@ func (Yield) action()          {}
 func (SaveLead) action()       {}
 func (KeepEvidence) action()   {}
 func (ReviewEvidence) action() {}
+func (KeepAnswer) action()     {}
 func (Probe) action()          {}
 func (Done) action()           {}
 func (step) action()           {}

@@ -155,6 +155,9 @@ func (c *Call) sealEnvelope(at time.Time, action question.Seal) {
 			Token: c.token.Bytes, TokenDigest: paying.Digest(), At: at,
 		}}
 		c.notify(c.attempt.seal)
+		if secret, counter := c.seat.sealed.Secret(); c.question.Named {
+			c.enqueue(KeepAnswer{device.Answer{Secret: secret[:], Counter: counter, Sealed: at}})
+		}
 	}))
 }
 

@@ -72,6 +72,11 @@ type Question struct {
 	Streamed bool
 	// AnyStatus passes on a response that is not a success, as an HTTP client expects.
 	AnyStatus bool
+	// Named says that the answer outlives the call. Recall, if set, is an earlier call's at RecallSeat. After is a recall that is Lost.
+	Named      bool
+	Recall     *device.Answer
+	RecallSeat uint32
+	After      *Call
 	// Encapsulate is for a load generator, and otherwise nil. See seal.NewQuestionWith.
 	Encapsulate seal.Encapsulator
 }
@@ -174,7 +179,7 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 				return nil, c.wait(action)
 			}
 		case question.Done:
-			if action.Err == nil || !c.lookElsewhere(now) {
+			if action.Err == nil || c.Lost() || !c.lookElsewhere(now) {
 				return c.finish(now, action.Err), time.Time{}
 			}
 			if len(c.queue) == 0 && c.machine.BlamesRegion() {

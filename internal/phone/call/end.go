@@ -60,7 +60,7 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 	}
 	a := &c.attempt
 	mayRun := a.state == attemptStarted || a.state == attemptSealed && a.unsettled > 0
-	if mayRun && !c.answer.ended {
+	if mayRun && !c.answer.ended && !c.question.Named {
 		send := question.Send{Need: question.Message, Relay: c.requests.relay, QUIC: c.machine.UsesQUIC()}
 		if cancel, _ = c.newRequest(now, send); cancel != nil {
 			cancel.Inner = c.seat.sealed.Cancel()
@@ -79,6 +79,9 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 		c.device.kept.keep(now, c.seat.seating.Tie, c.seat.recipient, c.seat.turn)
 	}
 	r := Record{How: c.ending(e), Content: new(c.question.Content), device: c.device, seating: c.seat.seating, wait: c.seat.waitsUntil}
+	if c.seat.untied {
+		r.seating = draw.Seating{}
+	}
 	r.seating.Heard = c.question.Chat && c.answer.delivered
 	c.seat.turn.hear(c.question.Said+e.Text, c.question.Sampled && c.question.Said == "")
 	return r, cancel
@@ -103,7 +106,7 @@ func (c *Call) ending(e Ending) draw.Ending {
 	switch {
 	case c.answer.state == answerRefused && code != Canceled && code != Interrupted:
 		return draw.Settled
-	case !c.requests.reached || code == StorageFailed || hasty || e.NoSignIn || atDoor:
+	case !c.requests.reached || code == StorageFailed || hasty || e.NoSignIn || atDoor || c.Lost():
 		return draw.Abandoned
 	default:
 		return draw.Unanswered

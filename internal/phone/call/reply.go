@@ -183,7 +183,7 @@ func (c *Call) judge(message *seal.Message, result Result) question.Fault {
 		return question.Fault{Cause: question.Outdated}
 	}
 	fault.Spent = message.Paying && !result.unspent
-	fault.Superseded = c.token.Epoch < c.device.manifest.Token.Epoch
+	fault.Superseded = c.device.manifest != nil && c.token.Epoch < c.device.manifest.Token.Epoch
 	if fault.Cause == question.Shard && !c.hasOtherShards(fault.Superseded) {
 		fault.Cause = question.Path
 	}

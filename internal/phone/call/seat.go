@@ -24,6 +24,7 @@ type seat struct {
 	wary     bool         // likewise
 	named    bool         // a gateway may have seen a seat of the call's
 	asked    bool         // this call has itself sent one a request for a seat
+	untied   bool         // the call is a recall, and no tie holds it
 	offShift bool         // the held draw's seat was, as the question was asked
 	// waitsUntil names the wait that is on record while the question has no seat, if there is one.
 	waitsUntil time.Time
@@ -66,11 +67,16 @@ type Heard struct {
 func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, heard []Heard) (*Call, *Update) {
 	body, asked := q.Request.Body, now
 	spec.Size, spec.PartSize, spec.Admission = len(body), min(len(body), layout.MaxPart), d.NeedsAdmission(now)
+	spec.Recall, spec.Admission = q.Recall != nil, spec.Admission && q.Recall == nil
 	c := d.Begin(now, driver, spec)
 	c.question = q
 	c.prepared.span = body[:spec.PartSize]
 	d.asking++
-	d.lastModel = q.Model
+	if d.lastModel = q.Model; spec.Recall {
+		return c, c.recall()
+	} else if q.After != nil {
+		c.follow(now, q.After)
+	}
 
 	var seating draw.Seating
 	claim := func(now Time, st *device.State, last *Snapshot) *Snapshot {

@@ -55,6 +55,9 @@ type Question struct {
 	UntilEOF bool
 	// MaxAttempts limits how many envelopes the call seals. Zero means the default.
 	MaxAttempts int
+	// AnswerName, if set, lets a later call read the same answer. It is not sent.
+	AnswerName string
+	after      *call.Call // as in call.Question
 }
 
 // A Checkpoint names one state of the public log.
@@ -75,7 +78,7 @@ type Details struct {
 	Attempts    int        `json:"attempts"` // times that this call sealed the question; resuming is none
 	// Advice is for the app's author. It is set if the request had to wait on this device behind its sender's others.
 	Advice string `json:"advice,omitempty"`
-	// LingerRefused says that the node had no room to wait for a sleeping app, and waits only the usual 8 s.
+	// LingerRefused says that the node had no room to wait for a sleeping app, or it or the device none to keep a named answer.
 	LingerRefused bool `json:"linger_refused,omitempty"`
 	// Receipt lets anyone check the seat, the measurement and the checkpoint offline.
 	Receipt *Receipt `json:"-"`
@@ -178,6 +181,12 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	if err != nil {
 		return nil, err
 	}
+	var named naming
+	if cleaned.After = q.after; q.AnswerName != "" {
+		if named, err = c.lookUp(ctx, q.AnswerName, &cleaned); err != nil {
+			return nil, call.Explain(call.StorageError(err), ctx.Err())
+		}
+	}
 	pass, err := c.gates.enter(ctx, cleaned)
 	if err != nil {
 		return nil, err
@@ -191,7 +200,7 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	ctx, cancel := context.WithCancel(ctx)
 
 	a := &asking{run: c.newRun(ctx), question: cleaned, cancel: cancel, over: make(chan struct{})}
-	a.wanted, a.forAnswer, a.content, a.pass = true, true, &a.question.Content, pass
+	a.wanted, a.forAnswer, a.content, a.pass, a.named = cleaned.Recall == nil, true, &a.question.Content, pass, named
 	heard := c.askings.heard(cleaned)
 	c.askings.Store(a, nil)
 	var claim *call.Update
@@ -215,25 +224,26 @@ func (c *Client) Ask(ctx context.Context, q Question) (*Answer, error) {
 		return nil, err
 	}
 	err = a.pursue()
-	if err := a.end(err, call.Ending{Waited: time.Since(began)}); err != nil {
+	if err, q.after = a.end(err, call.Ending{Waited: time.Since(began)}), a.call; a.call.Lost() {
+		return c.Ask(ctx, q)
+	} else if err != nil {
 		return nil, err
 	}
-	head, content := a.call.Response()
-	return &Answer{content, newDetails(a.call.Destination(), head)}, nil
+	_, content := a.call.Response()
+	return &Answer{content, a.details()}, nil
 }
 
-func newDetails(d call.Destination, head *framed.Response) Details {
+func newDetails(d call.Destination) Details {
 	receipt := newReceipt(d.Recipient, d.View, d.SealedAt)
 	return Details{
-		Pool:          d.Recipient.Pool(),
-		LingerRefused: head.Header.Get(layout.LingerField) != "",
-		Hardware:      receipt.Hardware,
-		Seat:          d.Seating.Seat,
-		LiveSeats:     int(d.Seating.Live),
-		Measurement:   receipt.Measurement,
-		Checkpoint:    receipt.Checkpoint,
-		Draws:         d.Draws,
-		Attempts:      d.Attempts,
-		Receipt:       receipt,
+		Pool:        d.Recipient.Pool(),
+		Hardware:    receipt.Hardware,
+		Seat:        d.Seating.Seat,
+		LiveSeats:   int(d.Seating.Live),
+		Measurement: receipt.Measurement,
+		Checkpoint:  receipt.Checkpoint,
+		Draws:       d.Draws,
+		Attempts:    d.Attempts,
+		Receipt:     receipt,
 	}
 }

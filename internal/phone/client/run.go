@@ -22,6 +22,7 @@ type run struct {
 	// content is that of the call's question, or nil if it has none.
 	content *draw.Content
 	pass    *pass // the question's, until the run is over
+	named   naming
 	began   time.Time
 	// inStorage is how long its updates have taken while the process was running.
 	inStorage time.Duration
@@ -94,6 +95,8 @@ func (r *run) drive() error {
 			} else if waited {
 				r.with(r.call.Yielded)
 			}
+		case call.KeepAnswer:
+			r.keepAnswer(action.Answer)
 		case call.SaveLead:
 			r.saveLead(action.Lead)
 		case call.KeepEvidence:
@@ -199,11 +202,12 @@ func (r *run) update(u *call.Update) error {
 	return err
 }
 
-// recallLead reads the clock's stored lead, once. It needs the storage's lock. A failure only has the lead learnt again.
+// recallLead reads the clock's stored lead, and erases expired answers, once. It needs the storage's lock. A failure only has the lead learnt again.
 func (c *Client) recallLead() {
 	if c.leadRecalled.Load() {
 		return
 	}
+	_ = device.ChangeAnswers(c.opts.Storage, c.now(), func(all []device.Answer) ([]device.Answer, error) { return all, nil }) // or the next does
 	if lead, err := device.ClockLead(c.opts.Storage); err == nil {
 		c.with(func(call.Time) { c.device.RecallLead(lead) })
 		c.leadRecalled.Store(true)

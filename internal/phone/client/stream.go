@@ -57,7 +57,10 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 	case <-s.started:
 	case <-s.stopped:
 		if !a.call.Delivered() {
-			return nil, a.end(s.outcome, call.Ending{Waited: time.Since(began)})
+			if err, q.after = a.end(s.outcome, call.Ending{Waited: time.Since(began)}), a.call; a.call.Lost() {
+				return c.Stream(ctx, q)
+			}
+			return nil, err
 		}
 	}
 	s.unwatch = context.AfterFunc(a.ctx, func() { _ = s.end(a.ctx.Err()) })
@@ -78,7 +81,7 @@ func (s *Stream) pass(content []byte) {
 func (s *Stream) start() {
 	a := s.asking
 	head, _ := a.call.Response()
-	s.Details = newDetails(a.call.Destination(), head)
+	s.Details = a.details()
 	if a.pass != nil && a.pass.queued {
 		s.Advice = SpreadAdvice
 	}

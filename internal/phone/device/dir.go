@@ -50,7 +50,7 @@ func (d *Dir) sweep() error {
 }
 
 func (d *Dir) removeHalfWritten() error {
-	return durable.Sweep(d.path, StateRecord, installedRecord, stampRecord, EvidenceRecord, clockRecord, refillsRecord, batchRecord, pagePrefix+"*")
+	return durable.Sweep(d.path, StateRecord, installedRecord, stampRecord, EvidenceRecord, clockRecord, refillsRecord, batchRecord, pagePrefix+"*", "answer*")
 }
 
 // Lock implements Storage.

@@ -1,5 +1,6 @@
 // Package device is what a phone keeps between questions: its last checkpoint, its trust root's
-// newest successor, its tokens and its record of draws and chats. It holds no question and no answer.
+// newest successor, its tokens and its record of draws and chats. It holds no question and no answer,
+// and an answer's secret only if the app has named that answer.
 //
 // It is one record, replaced atomically under a lock, so a kill at any moment leaves either the old state or the new,
 // and two processes may share it. A device with many chats keeps the idle ones in further records, the pages of its shelf.

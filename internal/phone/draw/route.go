@@ -69,6 +69,14 @@ func (s *State) repeats(chat *Tie, k keys) bool {
 // requestOf returns the tie of a chat's last request, or nil.
 func (s *State) requestOf(chat *Tie) *Tie { return s.exactly(chat.Asked, chat.Request) }
 
+// Rejoin is Claim for a call that only reads the answer to an earlier one. It gives no seat but that of the unanswered request.
+func (s *State) Rejoin(c Content, seat uint32, now time.Time) (q Seating) {
+	if r := s.route(c); r.step == retry && r.tie.Seat == seat {
+		q = s.seat(r, Retry, c, now)
+	}
+	return q
+}
+
 // take seats a request whose step needs no draw.
 func (s *State) take(r route, c Content, now time.Time) Seating {
 	switch twin := r.tie; r.step {

@@ -191,7 +191,7 @@ func (m *Machine) Limit() time.Time {
 // limit returns the time after which no request is started. Lasting faults bring it forward.
 func (m *Machine) limit() time.Time {
 	b, limit := &m.backOff, m.Limit()
-	short := m.call.Deadline.IsZero() && !m.seat.held || m.reason.Cause == Untrusted
+	short := m.call.Deadline.IsZero() && (!m.seat.held || m.call.Recall && !m.seat.running) || m.reason.Cause == Untrusted
 	// The phone is not known to be offline while a request has yet to fail. But with no route to its server, one on a kept TCP connection only goes silent.
 	pending := slices.ContainsFunc(m.requests.open, func(r *request) bool { return !r.doubted || !r.noRoute })
 	short = short && (b.lastingAs != Offline || !pending)

@@ -27,6 +27,8 @@ type Call struct {
 	Linger time.Duration
 	// Size is that of the body, and PartSize that of the stretch of it that could travel ahead, if any.
 	Size, PartSize int
+	// Recall says that a seat holds the answer of an earlier call, and that this one may only resume it.
+	Recall bool
 	// NewView asks for a view from the network, however recent the device's is.
 	NewView bool
 	// Admission asks for the same before a draw, so that overloaded relays can refuse a question that has no seat yet.

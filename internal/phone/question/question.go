@@ -127,8 +127,13 @@ func New(call Call, now time.Time) *Machine {
 		call.MaxAttempts = defaultAttempts
 	}
 	m := &Machine{call: call, wantView: call.NewView || call.Admission}
-	m.backOff.progress = now
+	m.backOff.progress, m.seated, m.seat.held = now, call.Recall, call.Recall
 	return m
+}
+
+// Lost reports whether a Recall would have to start its question again, or leave its seat.
+func (m *Machine) Lost() bool {
+	return m.call.Recall && !m.delivered && (!m.seat.held || m.seat.leaving)
 }
 
 // Next returns what the driver must do now.
@@ -159,6 +164,8 @@ func (m *Machine) Next(now time.Time, f Facts) Action {
 func (m *Machine) plan(now time.Time, f Facts) Action {
 	settle := m.poll.settle(now, f)
 	switch {
+	case m.Lost():
+		return m.giveUp()
 	case now.Before(m.backOff.until):
 		return Wait{Until: m.backOff.until, BackingOff: true}
 	case m.partIsDue(f):

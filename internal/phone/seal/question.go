@@ -74,6 +74,14 @@ func NewQuestionWith(seat attested.Seat, e Encapsulator) *Question {
 	return &Question{seat: seat, secret: secret, handle: secret.Handle(), encapsulate: e}
 }
 
+// TakeUp returns a question whose Secret an earlier call has stored. Its messages count on from counter.
+func TakeUp(seat attested.Seat, secret layout.Secret, counter uint32) *Question {
+	return &Question{seat: seat, secret: secret, handle: secret.Handle(), counter: counter, encapsulate: encapsulate}
+}
+
+// Secret returns what TakeUp needs. Whoever has it can read the answer.
+func (q *Question) Secret() (secret layout.Secret, counter uint32) { return q.secret, q.counter }
+
 // A Request is what the node's engine is asked.
 type Request struct {
 	Head *framed.Request

@@ -49,6 +49,8 @@ const (
 	ReaderWait = 8 * time.Second
 	// MaxLinger is the longest that a question may ask for in place of that, and of Retention.
 	MaxLinger = 2 * time.Minute
+	// NamedLife is how long a named answer goes on without a reader, and is kept whole after its end.
+	NamedLife = 10 * time.Minute
 	// Retention is how long a node keeps a part, or an answer that has ended. It may drop an unpaid part or an answer that was read sooner.
 	Retention = time.Minute
 	// PartLife is how long a phone counts on a node to have the part that it uploaded.

@@ -64,6 +64,9 @@ func Linger(d time.Duration) framed.Field {
 	return framed.Field{Name: LingerField, Value: fieldEncoding.EncodeToString([]byte{byte(d / time.Second)})}
 }
 
+// Named is the field which asks that the answer be kept for timing.NamedLife. The name itself stays on the device.
+var Named = framed.Field{Name: FieldPrefix + "named", Value: "AQ"}
+
 // DecodeField returns nil for a value that is not base64url.
 func DecodeField(value string) []byte {
 	decoded, err := fieldEncoding.DecodeString(value)

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
+	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
+)
+
+// A naming is a call's part in an answer that outlives its app. Its exported fields are stored beside the answer's secret.
+type naming struct {
+	Details Details  `json:"details"`
+	Receipt *Receipt `json:"receipt"`
+
+	key     []byte
+	refused bool // the device had no room for the secret
+}
+
+// lookUp gives a question what an earlier call has stored of its named answer, unless a recall has found that lost.
+func (c *Client) lookUp(ctx context.Context, name string, q *call.Question) (n naming, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, storageLimit)
+	defer cancel()
+	st, err := device.Read(ctx, c.opts.Storage)
+	if err != nil {
+		return n, err
+	}
+	q.Request.Head.Header = append(q.Request.Head.Header, layout.Named)
+	asked := fmt.Appendf(nil, "%q %q %q %x", name, q.Model, q.Request.Head.Path, sha256.Sum256(q.Request.Body))
+	if q.Named, n.key = true, st.AnswerKey(q.Content.Sender(), sha256.Sum256(asked)); q.After != nil {
+		return n, nil
+	}
+	kept, err := device.TakeUpAnswer(ctx, c.opts.Storage, n.key, c.now())
+	if len(kept.Secret) == layout.SecretSize && json.Unmarshal(kept.Receipt, &n) == nil && n.Receipt != nil {
+		q.Recall, q.RecallSeat = &kept, n.Details.Seat
+	}
+	return n, err
+}
+
+// keepAnswer stores the secret of a named answer, with what was verified of its seat.
+func (r *run) keepAnswer(a device.Answer) {
+	ctx, cancel := r.storageContext()
+	defer cancel()
+	details := newDetails(r.call.Destination())
+	a.Key = r.named.key
+	a.Receipt, _ = json.Marshal(naming{Details: details, Receipt: details.Receipt}) // These fields always encode.
+	kept, err := device.KeepAnswer(ctx, r.client.opts.Storage, a)
+	if r.named.refused = !kept; err != nil {
+		r.call.Abort(call.StorageError(err))
+	}
+}
+
+// details is for a question whose answer has begun.
+func (a *asking) details() (d Details) {
+	if d = a.named.Details; a.question.Recall != nil {
+		d.Receipt, d.Draws, d.Attempts = a.named.Receipt, 0, 0
+	} else {
+		d = newDetails(a.call.Destination())
+	}
+	head, _ := a.call.Response()
+	d.LingerRefused = a.named.refused || head.Header.Get(layout.LingerField) != ""
+	return d
+}
