@@ -1,6 +1,11 @@
 package blindlot
 
-import "larchmere.example/blindlot/internal/phone/client"
+import (
+	"context"
+
+	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/phone/client"
+)
 
 // A Config is the trust root that an app ships, and in development an account token. It never changes,
 // so many clients may share one. Its NewTransport method returns an [net/http.Transport] for an app
@@ -26,6 +31,14 @@ type Stream = client.Stream
 // Details say where a question went, and what the client had verified when it sealed it:
 // Pool, Seat, LiveSeats, Measurement, Checkpoint, Draws, Attempts, LingerRefused and Receipt.
 type Details = client.Details
+
+// A Trace says where one call spent its time until it returned, well or badly: Device, View, Token, Gateway and Model, and its node's Release.
+type Trace = call.Trace
+
+// WithTrace returns a context for one question, which fills in t. Read t once the call has returned. Nothing of it is sent.
+func WithTrace(ctx context.Context, t *Trace) context.Context {
+	return context.WithValue(ctx, client.TraceKey{}, t)
+}
 
 // A Checkpoint names one state of the public log, by its Size and Root.
 type Checkpoint = client.Checkpoint

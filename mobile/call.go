@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/traced"
 )
 
 // A Call is one question, which another thread can cancel. Use it for one thing, once.
@@ -21,16 +22,18 @@ type Call struct {
 	chatName   string
 	answerName string
 	raw        bool
+	trace      call.Trace
 	file       bool
 }
 
 // NewCall starts a call that ends after the given time, or with 0 after the client's own limits.
 func (c *Client) NewCall(timeoutMillis int64) *Call {
 	call := &Call{client: c.client}
+	ctx := context.WithValue(context.Background(), client.TraceKey{}, &call.trace)
 	if timeoutMillis > 0 {
-		call.ctx, call.cancel = context.WithTimeout(context.Background(), min(time.Duration(timeoutMillis), math.MaxInt64/time.Millisecond)*time.Millisecond)
+		call.ctx, call.cancel = context.WithTimeout(ctx, min(time.Duration(timeoutMillis), math.MaxInt64/time.Millisecond)*time.Millisecond)
 	} else {
-		call.ctx, call.cancel = context.WithCancel(context.Background())
+		call.ctx, call.cancel = context.WithCancel(ctx)
 	}
 	return call
 }
@@ -53,6 +56,10 @@ func (c *Call) MarkAsFile() { c.file = true }
 func (c *Call) plain(question []byte) client.Question {
 	return client.Question{Body: question, Raw: c.raw, File: c.file, ChatName: c.chatName, AnswerName: c.answerName}
 }
+
+// Timing says where the call spent its time until its answer began or it failed, and its node's release, in the form of
+// the header Server-Timing. Call it once the method that asks has returned. Nothing of it is sent.
+func (c *Call) Timing() string { return traced.ServerTiming(c.trace) }
 
 // Cancel ends the call, and frees the node.
 func (c *Call) Cancel() { c.cancel() }

@@ -56,6 +56,7 @@ blindlot_handle blindlot_new_call(blindlot_handle client, int64_t timeout_ms);
 //                 with any of "model", "maxTokens" and "tools": [{"name", "description", "parameters"}]
 //   "completion"  an OpenAI chat completion request, as a string. The call then blocks to the end, and adds the response as "text"
 // Its key "chat" names its chat, and "answer" its answer, which then outlives the call and the app. An unknown key is rejected.
+// The verification, or the error, has "timing": the call's stages and its node's release, as in the header Server-Timing.
 char *blindlot_send(blindlot_handle call, blindlot_text *question);
 
 // Blocks for more of the answer, and returns {"text": "..."}. Only one thread may read a call at a time.

@@ -19,10 +19,12 @@ func main() {}
 
 type object = map[string]any
 
+func failure(err error) object { return object{"code": call.CodeOf(err), "message": err.Error()} }
+
 // result returns a function's value or its error, as JSON that the caller frees.
 func result(value object, err error) *C.char {
 	if err != nil {
-		value = object{"error": object{"code": call.CodeOf(err), "message": err.Error()}}
+		value = object{"error": failure(err)}
 	}
 	text, _ := json.Marshal(value) // strings, numbers and bytes always encode
 	return C.CString(string(text))
@@ -124,7 +126,15 @@ func blindlot_send(handle C.blindlot_handle, text *C.blindlot_text) *C.char {
 	if err := decode(text, &q, call.Rejected); err != nil {
 		return result(nil, err)
 	}
-	return result(exchangeOf(handle).send(q))
+	e := exchangeOf(handle)
+	value, err := e.send(q)
+	about, _ := value["verification"].(object)
+	if err != nil {
+		about = failure(err)
+		value = object{"error": about}
+	}
+	about["timing"] = e.call.Timing()
+	return result(value, nil)
 }
 
 //export blindlot_read

@@ -57,6 +57,7 @@ func (c *Call) Chunk(now Time, r *Request, chunk seal.Chunk) (content []byte, mo
 	if c.attempt.state == attemptSealed {
 		c.attempt.state = attemptStarted
 	}
+	c.lap(now, false)
 	hadHead := c.answer.hasHead()
 	content, failure := c.answer.take(chunk, &c.question)
 	if c.answer.hasHead() {

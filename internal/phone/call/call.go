@@ -77,6 +77,7 @@ type Question struct {
 	Recall     *device.Answer
 	RecallSeat uint32
 	After      *Call
+	Trace      *Trace // is filled in, unless it is nil
 	// Encapsulate is for a load generator, and otherwise nil. See seal.NewQuestionWith.
 	Encapsulate seal.Encapsulator
 }
@@ -107,6 +108,9 @@ type Call struct {
 
 	// began is the call's start. advanced is that, or when it last had content of its answer or no room for more.
 	began, advanced time.Time
+	// stage is the field of the Trace that gets the time since lapped.
+	stage  *time.Duration
+	lapped time.Time
 
 	route    route
 	views    views
@@ -139,7 +143,7 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 		c.followOthers(now)
 	}
 	c.phase = acting
-	for {
+	for c.lap(now, false); ; {
 		if action := c.dequeue(now); action != nil {
 			return action, time.Time{}
 		}
@@ -176,6 +180,7 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 			c.drop(action.ID)
 		case question.Wait:
 			if !c.followOthers(now) {
+				c.lap(now, true)
 				return nil, c.wait(action)
 			}
 		case question.Done:

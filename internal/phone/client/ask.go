@@ -93,6 +93,9 @@ type Answer struct {
 // A CleanerKey holds, in a context, the proxy's func(*Question) that cleans a kind of request which only the proxy serves.
 type CleanerKey struct{}
 
+// A TraceKey holds, in a context, the *call.Trace of its question.
+type TraceKey struct{}
+
 // clean returns a question as it is sealed, with all that could identify its sender taken out.
 func (q Question) clean() (call.Question, error) {
 	if len(q.Body) > MaxQuestion {
@@ -168,6 +171,7 @@ type asking struct {
 // begin claims the seat that is already a question's own, if any. It waits for no server,
 // so that none can choose whether the question is in time for a prepared draw.
 func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking, error) {
+	began := time.Now()
 	switch {
 	case c.isClosed():
 		return nil, call.Errorf(call.Canceled, "the client is closed")
@@ -181,6 +185,7 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	if err != nil {
 		return nil, err
 	}
+	cleaned.Trace, _ = ctx.Value(TraceKey{}).(*call.Trace)
 	var named naming
 	if cleaned.After = q.after; q.AnswerName != "" {
 		if named, err = c.lookUp(ctx, q.AnswerName, &cleaned); err != nil {
@@ -205,6 +210,9 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	c.askings.Store(a, nil)
 	var claim *call.Update
 	c.with(func(now call.Time) { a.call, claim = c.device.Ask(now, a.run, spec, cleaned, heard) })
+	if t := cleaned.Trace; t != nil {
+		defer func() { t.Device += time.Since(began) }()
+	}
 	if err := a.update(claim); err != nil {
 		pass.leave()
 		return nil, a.end(err, call.Ending{})

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/openai"
+	"larchmere.example/blindlot/internal/phone/traced"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -43,19 +44,22 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 	takeTurn(r, body)
 	ctx, delivery := client.WithDelivery(client.Attended(ctx))
 	defer watchDelivery(r, delivery)
-	question := r.Clone(ctx)
+	var trace blindlot.Trace
+	question := r.Clone(blindlot.WithTrace(ctx, &trace))
 	// The client sends no header on. These two would have it unzip the body again, and answer an SDK in the proxy's place.
 	question.Header.Del("Content-Encoding")
 	question.Header.Del("X-Stainless-Retry-Count")
 	question.Body, question.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	resp, err := p.client.RoundTrip(question)
+	timing := traced.ServerTiming(trace)
+	out.setHeader("Server-Timing", timing)
 	if err != nil {
 		fail(out, err)
 		return
 	}
 	defer resp.Body.Close()
 	if details, ok := blindlot.DetailsOf(resp); ok {
-		p.receipts.keep(id, details)
+		p.receipts.keep(id, details, timing)
 		out.setHeader("Blindlot-Seat", strconv.FormatUint(uint64(details.Seat), 10))
 		out.setHeader("Blindlot-Measurement", details.Measurement)
 		if details.Advice != "" {

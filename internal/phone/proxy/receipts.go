@@ -23,15 +23,16 @@ type receipt struct {
 	id string
 	blindlot.Details
 	Receipt *blindlot.Receipt `json:"receipt"`
+	Timing  string            `json:"timing"`
 }
 
-func (r *receipts) keep(id string, details blindlot.Details) {
+func (r *receipts) keep(id string, details blindlot.Details, timing string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.kept) == keptReceipts {
 		r.kept = slices.Delete(r.kept, 0, 1)
 	}
-	r.kept = append(r.kept, receipt{id, details, details.Receipt})
+	r.kept = append(r.kept, receipt{id, details, details.Receipt, timing})
 }
 
 func (r *receipts) find(id string) (receipt, bool) {

@@ -15,6 +15,11 @@ func (m *Machine) Hearing() bool {
 	return slices.ContainsFunc(m.requests.open, func(r *request) bool { return r.acknowledged && !r.doubted })
 }
 
+// HearsNode reports whether the answer's chunks are coming, if only of padding.
+func (m *Machine) HearsNode() bool {
+	return slices.ContainsFunc(m.requests.open, func(r *request) bool { return !r.answered.IsZero() && !r.doubted })
+}
+
 // Online reports that another region has given a good view, so faults of the present one need not last.
 func (m *Machine) Online() { m.backOff.disprove(Offline, Untrusted, OldView) }
 
