@@ -41,11 +41,11 @@ var mayLink = map[string]string{
 	"./mobile":    phoneLinks,
 	"./clients/c": phoneLinks + " ./mobile",
 	// The proxy, which apps in other languages carry, links only the phone.
-	"./cmd/blindlot-proxy": phoneLinks + " wire/transcription",
+	"./cmd/blindlot-proxy": phoneLinks + " wire/chat/gather wire/transcription",
 	// The node is what is attested, so each line that it links must be audited.
 	"./cmd/blindlot-node": `base/ node node/ verify/nodeid
 		server/datagram server/dial server/economy server/link server/link/sock server/mtls server/pace server/respond
-		wire/bhttp wire/bhttp/framed wire/chat wire/chunk wire/envelope wire/envelope/ wire/launch wire/nodestate
+		wire/bhttp wire/bhttp/framed wire/chat wire/chat/gather wire/chunk wire/envelope wire/envelope/ wire/launch wire/nodestate
 		wire/outer wire/photo wire/problem wire/problem/outgoing wire/stream wire/timing wire/timing/servertiming wire/transcription wire/varint
 		github.com/go-json-experiment/json golang.org/x/crypto golang.org/x/sys`,
 	// The relay links nothing that can open a question or read a token.

@@ -22,6 +22,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/chat/gather"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 )
@@ -131,7 +132,7 @@ func outcomeOf(t *testing.T, via http.RoundTripper, fields ...map[string]json.Ra
 	if resp.StatusCode != http.StatusOK {
 		return outcome{text: fmt.Sprintf("%s: %s", resp.Status, must(io.ReadAll(resp.Body)))}
 	}
-	var whole chat.Gathered
+	var whole gather.Answer
 	var reason string
 	lines := bufio.NewScanner(resp.Body)
 	for lines.Scan() {

@@ -93,7 +93,7 @@ func (r *Reply) ToolCall(number int) *ToolCall {
 	if r.chat == nil || !isEnd(r.err) {
 		return nil
 	}
-	calls := r.chat.calls.Choice().Message.ToolCalls
+	calls := r.chat.calls.List()
 	if number < 0 || number >= len(calls) {
 		return nil
 	}
@@ -138,7 +138,7 @@ func wholeRunes(text []byte) int {
 // chatText reads the text and the tool calls out of a chat's event stream.
 type chatText struct {
 	lines    *bufio.Scanner
-	calls    chat.Gathered
+	calls    chat.Calls
 	finished bool // the model has given its reason for ending the answer
 	cut      bool // and did so before it had said everything
 }
@@ -165,7 +165,7 @@ func (t *chatText) next() (string, error) {
 	if reason := choice.FinishReason; reason != nil && *reason != "" {
 		t.finished, t.cut = true, *reason != "stop" && *reason != "tool_calls"
 	}
-	if t.calls.Add(chat.Choice{Delta: &chat.Output{ToolCalls: choice.Output().ToolCalls}}); t.calls.Size() > client.MaxAnswer {
+	if t.calls.Add(choice.Output().ToolCalls); t.calls.Size > client.MaxAnswer {
 		return "", &call.Error{Code: call.TooLarge, Err: errors.New("the answer's tool calls are too large")}
 	}
 	return choice.Output().Text() + choice.Output().Refusal, nil
@@ -177,7 +177,7 @@ func (t *chatText) end() error {
 		return err
 	case err != nil || !t.finished:
 		return &call.Error{Code: call.Interrupted, Err: errors.New("the answer is not a whole chat completion")}
-	case t.cut || !t.calls.CallsWhole():
+	case t.cut || t.calls.Cut():
 		return &call.Error{Code: call.Truncated, Err: errors.New("the model stopped before the answer's end")}
 	default:
 		return io.EOF

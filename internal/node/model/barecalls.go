@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/chat/gather"
 )
 
 // Some templates, such as Llama 3's, write a call as bare JSON, which words can hold too. An answer that begins like a call of an offered tool,
@@ -55,7 +56,7 @@ func (c *callReader) settleGuess() {
 	if c.guess == nil {
 		return
 	}
-	var calls chat.Gathered
+	var calls gather.Answer
 	if calls.Add(chat.Choice{Delta: &chat.Output{ToolCalls: c.guess.calls}}); c.whole() && calls.CallsWhole() {
 		c.out.ToolCalls, c.guess = c.guess.calls, nil
 	} else {

@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/node/model/schema"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/chat/gather"
 )
 
 var (
@@ -23,7 +24,7 @@ var (
 func gatherCalls(form *callForm, parameters, text, reason string, size int) (*chat.Output, string, error) {
 	g := schema.NewGrammar()
 	reader := form.reader(map[chat.Name]schema.Parameters{"f": g.Parameters(chat.Schema(parameters)), "ff": g.Parameters(nil)})
-	var gathered chat.Gathered
+	var gathered gather.Answer
 	var event chat.Completion
 	for rest := []rune(text); finishReason(&event) == ""; rest = rest[min(size, len(rest)):] {
 		event = chat.Completion{Choices: []chat.Choice{{Delta: &chat.Output{Content: new(string(rest[:min(size, len(rest))]))}}}}

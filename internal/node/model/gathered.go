@@ -1,10 +1,13 @@
 package model
 
-import "larchmere.example/blindlot/internal/wire/chat"
+import (
+	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/chat/gather"
+)
 
 // regather makes a changed choice the whole of what has been gathered.
-func regather(g *chat.Gathered, choice chat.Choice) {
-	*g = chat.Gathered{}
+func regather(g *gather.Answer, choice chat.Choice) {
+	*g = gather.Answer{}
 	for at := range choice.Message.ToolCalls {
 		choice.Message.ToolCalls[at].Index = &at // A server may have given two calls one ID.
 	}
@@ -12,7 +15,7 @@ func regather(g *chat.Gathered, choice chat.Choice) {
 }
 
 // keepFirstCall drops every later call, and reports whether there was one.
-func keepFirstCall(g *chat.Gathered) bool {
+func keepFirstCall(g *gather.Answer) bool {
 	choice := g.Choice()
 	if len(choice.Message.ToolCalls) <= 1 {
 		return false
@@ -23,7 +26,7 @@ func keepFirstCall(g *chat.Gathered) bool {
 }
 
 // fillEmptyCalls gives an empty object to each call that has no arguments, if wanted takes its name. It returns those pieces, as Gathered.Add does.
-func fillEmptyCalls(g *chat.Gathered, wanted func(name string) bool) (pieces chat.Output) {
+func fillEmptyCalls(g *gather.Answer, wanted func(name string) bool) (pieces chat.Output) {
 	choice, piece := g.Choice(), chat.OutputFunction{Arguments: "{}"}
 	fill := func(f *chat.OutputFunction) bool {
 		empty := f != nil && f.Arguments == "" && wanted(f.Name)

@@ -164,7 +164,7 @@ func (f *textFrame) eventOf(text string) *chat.Completion {
 	return &event
 }
 
-// joinChoices returns one choice that says what some say in turn. Their pieces of calls are as chat.Gathered returns them.
+// joinChoices returns one choice that says what some say in turn. Their pieces of calls are as gather.Answer returns them.
 func joinChoices(choices []chat.Choice) chat.Choice {
 	if len(choices) == 1 {
 		return choices[0]

@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/chat/gather"
 )
 
 // The servers' events for one token. The number is how many they have written.
@@ -35,7 +36,7 @@ func parseStream(stream string, joiner *eventJoiner) (said chat.Choice, tokens, 
 		r.parse = verbatimEvents{}.parse
 	}
 	_, err = r.parseLines([]byte(stream), true)
-	var whole chat.Gathered
+	var whole gather.Answer
 	for _, event := range r.parsed {
 		tokens += event.Tokens
 		whole.Add(chat.Choice{Delta: new(output(event))})

@@ -15,6 +15,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/chat/gather"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -32,7 +33,7 @@ type scoredToken struct {
 
 // hear reads a whole answer, or a stream.
 func hear(t *testing.T, answer []byte) (h hearing) {
-	var all chat.Gathered
+	var all gather.Answer
 	for i, event := range bytes.Split(bytes.TrimSuffix(answer, []byte("\n\n"+done)), []byte("\n\n")) {
 		data, streamed := bytes.CutPrefix(event, []byte("data: "))
 		c, err := chat.ParseCompletion(data)
@@ -194,7 +195,7 @@ func TestStopsAndReasoningDoNotDependOnWhereTokensEnd(t *testing.T) {
 	pieces := []string{"<think>", "</think>", "\n", " ", "<", "</", "é", "E", "N", "D"}
 	read := func(stop string, tokens []string) string {
 		stops, thoughts := stopper{stops: []string{stop}}, marks.reader("assistant\n")
-		var all chat.Gathered
+		var all gather.Answer
 		for i, stopped := 0, false; i < len(tokens) && !stopped; i++ {
 			event := &chat.Completion{Choices: []chat.Choice{{Delta: &chat.Output{Content: &tokens[i]}}}}
 			if i == len(tokens)-1 {

@@ -28,6 +28,7 @@ func (r *Response) open(prefix string, it item) *openItem {
 
 func (r *Response) extend(o *openItem, text string) {
 	o.text.WriteString(text)
+	r.calls.Size += len(text)
 	r.memory.extend(o.id, text)
 }
 

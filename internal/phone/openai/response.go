@@ -27,9 +27,9 @@ type Response struct {
 	memory *Memory // nil if the app asked that nothing be kept
 	fields object  // of the response object
 
-	from     *bufio.Scanner
-	gathered chat.Gathered
-	reason   string
+	from   *bufio.Scanner
+	calls  chat.Calls // whose Size counts the text too
+	reason string
 	// output holds the items in the order in which they began. The place of one that is open is nil.
 	output []object
 	// message is set once the answer has some text, and reasoning while the model reasons.
@@ -96,7 +96,7 @@ func (r *Response) Read(p []byte) (int, error) {
 func (r *Response) advance() error {
 	more := r.from.Scan()
 	switch err := r.from.Err(); {
-	case errors.Is(err, bufio.ErrTooLong), r.gathered.Size() > maxAnswer, err == nil && !more && r.reason == "":
+	case errors.Is(err, bufio.ErrTooLong), r.calls.Size > maxAnswer, err == nil && !more && r.reason == "":
 		return ErrNotChat
 	case err != nil:
 		return err
@@ -130,7 +130,7 @@ func (r *Response) add(c *chat.Completion) {
 		return
 	}
 	choice := c.Choices[0]
-	r.gathered.Add(choice)
+	r.calls.Add(choice.Output().ToolCalls)
 	if choice.FinishReason != nil {
 		r.reason = cmp.Or(*choice.FinishReason, r.reason)
 	}
@@ -155,13 +155,13 @@ func (r *Response) finish() {
 	}
 	r.endReasoning()
 	r.endMessage(status)
-	for _, call := range r.gathered.Choice().Message.ToolCalls {
+	for _, call := range r.calls.List() {
 		r.addCall(call, status)
 	}
 	r.fields["status"], r.fields["output"] = status, r.output
 	r.event("response."+status, object{"response": r.fields})
 	if !r.stream {
-		r.out.Write(chat.Encode(r.fields, r.gathered.Size()))
+		r.out.Write(chat.Encode(r.fields, r.calls.Size))
 	}
 }
 

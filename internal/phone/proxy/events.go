@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/chat/gather"
 )
 
 // maxSilence is how long a stream may send nothing. It is under the shortest read timeout that HTTP clients have by default, httpx's 5 s.
@@ -136,7 +137,7 @@ func (e *events) copy(answer io.Reader, atOnce bool) error {
 // joinIfCut makes one event of a chat's output, if a limit or a filter has cut it. Beside a strict tool or a schema,
 // the SDK's helper throws its own error at that finish reason, which must come while the app's loop still waits.
 func joinIfCut(events []byte) []byte {
-	var gathered chat.Gathered
+	var gathered gather.Answer
 	rest := events
 	for line := range bytes.Lines(events) {
 		rest = rest[len(line):]

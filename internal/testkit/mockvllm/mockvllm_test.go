@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/wire/chat"
+	"larchmere.example/blindlot/internal/wire/chat/gather"
 )
 
 func TestAnOrderDecidesTheAnswerAndItsTime(t *testing.T) {
@@ -29,7 +30,7 @@ func TestAnOrderDecidesTheAnswerAndItsTime(t *testing.T) {
 			body := fmt.Sprintf(`{"messages":[{"role":"user","content":"Why?%v"}]%s}`, order, c.fields)
 			w, began := httptest.NewRecorder(), time.Now()
 			new(Server).ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), "POST", chat.Path, strings.NewReader(body)))
-			var whole chat.Gathered
+			var whole gather.Answer
 			events := 0
 			for line := range bytes.Lines(w.Body.Bytes()) {
 				if data, ok := chat.EventData(line); ok && string(data) != chat.Done {
