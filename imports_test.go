@@ -53,7 +53,7 @@ var mayLink = map[string]string{
 		wire/codec wire/handshake wire/joint wire/joint/viewask wire/outer wire/problem wire/problem/outgoing wire/refusal
 		wire/timing wire/timing/servertiming wire/varint
 		github.com/KimMachineGun/automemlimit github.com/beorn7/perks github.com/cespare/xxhash/v2 github.com/munnerz/goautoneg
-		github.com/pbnjay/memory github.com/prometheus/ golang.org/x/ google.golang.org/protobuf`,
+		github.com/go-json-experiment/json github.com/pbnjay/memory github.com/prometheus/ golang.org/x/ google.golang.org/protobuf`,
 }
 
 // goList returns the fields of each line that "go list" prints, with this module's packages named as in the tables.

@@ -5,6 +5,7 @@ package config
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -33,12 +34,25 @@ func Load(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return strict.Decode(path, data, v, func() { resolve(reflect.ValueOf(v), dir) })
+	return strict.DecodeWith(path, data, v, func(text []byte) error {
+		defer resolve(reflect.ValueOf(v), dir)
+		return fill(text, v)
+	})
 }
 
 // Decode is Load for bytes in memory. Errors begin with name, and Path fields
 // stay as they were written.
-func Decode(name string, data []byte, v any) error { return strict.Decode(name, data, v) }
+func Decode(name string, data []byte, v any) error {
+	return strict.DecodeWith(name, data, v, func(text []byte) error { return fill(text, v) })
+}
+
+// fill differs from strict.Decode in its errors, which list the known keys, and in taking every type that encoding/json does.
+func fill(text []byte, v any) error {
+	if err := check(text, v); err != nil {
+		return err
+	}
+	return json.Unmarshal(text, v)
+}
 
 // Text returns a text file's content as UTF-8 with no byte order mark.
 func Text(data []byte) ([]byte, error) { return strict.Text(data) }

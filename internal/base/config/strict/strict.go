@@ -3,15 +3,17 @@ package strict
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 )
 
 // A Duration is written as a string with a unit, such as "10m" or "250ms".
@@ -38,17 +40,28 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Decode fills the struct that v points to, runs any adjustments, and calls its Validate method if it has one. Errors begin with name.
-func Decode(name string, data []byte, v any, adjustments ...func()) error {
+// Decode fills the struct that v points to, and calls its Validate method if it has one. Errors begin with name.
+// It refuses a key that is unknown, stands twice or is in another case.
+func Decode(name string, data []byte, v any) error {
+	return DecodeWith(name, data, v, func(data []byte) error {
+		err := json.Unmarshal(data, v, json.RejectUnknownMembers(true))
+		wrong, ok := errors.AsType[*json.SemanticError](err)
+		if !ok || wrong.JSONPointer == "" {
+			return err
+		}
+		key := strings.ReplaceAll(string(wrong.JSONPointer[1:]), "/", ".")
+		if errors.Is(err, json.ErrUnknownName) {
+			return fmt.Errorf("unknown key %q", key)
+		}
+		return fmt.Errorf("key %q: %w", key, cmp.Or(wrong.Err, fmt.Errorf("want a %v", wrong.GoType)))
+	})
+}
+
+// DecodeWith is Decode with another way to fill v from the text.
+func DecodeWith(name string, data []byte, v any, fill func(text []byte) error) error {
 	data, err := Text(data)
 	if err == nil {
-		err = check(data, reflect.TypeOf(v))
-	}
-	if err == nil {
-		err = json.Unmarshal(data, v)
-	}
-	for _, adjust := range adjustments {
-		adjust()
+		err = fill(data)
 	}
 	if validator, ok := v.(interface{ Validate() error }); ok && err == nil {
 		err = validator.Validate()

@@ -1,4 +1,4 @@
-package strict
+package config
 
 import (
 	"bytes"
@@ -15,7 +15,7 @@ import (
 // check walks a document beside the type that it is meant for. encoding/json
 // alone would take the last of two equal keys, ignore case, cut a long list to
 // fit an array, and not say where a bad value stands.
-func check(data []byte, t reflect.Type) error {
+func check(data []byte, v any) error {
 	var whole json.RawMessage
 	err := json.Unmarshal(data, &whole)
 	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
@@ -24,7 +24,7 @@ func check(data []byte, t reflect.Type) error {
 	} else if err != nil {
 		return err
 	}
-	return checkValue(whole, t, "")
+	return checkValue(whole, reflect.TypeOf(v), "")
 }
 
 func checkValue(raw json.RawMessage, t reflect.Type, key string) error {
