@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ type call struct {
 	Config string `json:"config"` // calls with the same Config and State share one client
 	State  string `json:"state"`
 	Chat   string `json:"chat"`
+	Answer string `json:"answer"` // its name
 	Text   string `json:"text"`
 	Image  string `json:"image"`
 	Stream bool   `json:"stream"`
@@ -42,6 +44,7 @@ type outcome struct {
 	Message string            `json:"message"`
 	Seat    uint32            `json:"seat"`
 	Receipt *blindlot.Receipt `json:"receipt"`
+	Timing  string            `json:"timing"`
 }
 
 // A device makes calls with one client and one state.
@@ -83,6 +86,9 @@ var clientCases = []clientCase{
 	{name: "cancelling", sequence: cancellingFreesTheNode},
 	{name: "an abort while the app reads on", sequence: anAbortedAnswerFails},
 	{name: "a killed Go side", sequence: aKillCutsOneAnswer},
+	{name: "a named answer", sequence: aNamedAnswerOutlives("cancel")},
+	{name: "a killed Go side with a named answer", sequence: aNamedAnswerOutlives("kill")},
+	{name: "a call's times", sequence: aCallGivesItsTimes},
 }
 
 var largePhoto = phototest.URL(phototest.JPEG(strings.Repeat("\x01\xb0\xbe", 100_000)))
@@ -181,6 +187,41 @@ func aKillCutsOneAnswer(t *testing.T, ask device, stream bool) {
 	wantWhole(t, ask(call{Text: "again", Stream: stream}), "Echo: again ")
 }
 
+// A receipt says when its question was sealed, and so whether the model was asked again.
+func aNamedAnswerOutlives(then string) func(*testing.T, device, bool) {
+	return func(t *testing.T, ask device, stream bool) {
+		one := call{Chat: "chat", Answer: "Zoë's 1st", Text: strings.Repeat("word ", 100), Stream: stream}
+		first := one
+		if stream {
+			first.Then = then
+		}
+		if got := ask(first); got.Text == "" {
+			t.Fatalf("got %+v", got)
+		}
+		between := time.Now()
+		for _, name := range []string{one.Answer, "another"} {
+			again := one
+			again.Answer = name
+			got := ask(again)
+			if wantWhole(t, got, "Echo: "+one.Text); got.Receipt.SealedAt.Before(between) != (name == one.Answer) {
+				t.Errorf("the answer %q was sealed at %v, and the first call ended at %v", name, got.Receipt.SealedAt, between)
+			}
+		}
+	}
+}
+
+var timingForm = regexp.MustCompile(`^device;dur=\d+, view;dur=\d+, token;dur=\d+, gateway;dur=\d+, model;dur=\d+, release;desc="([0-9a-f]{64})"$`)
+
+func aCallGivesItsTimes(t *testing.T, ask device, stream bool) {
+	answered, failed := ask(call{Text: "q", Stream: stream}), ask(call{Text: "fail", Stream: stream})
+	wantWhole(t, answered, "Echo: q ")
+	for _, got := range []outcome{answered, failed} {
+		if found := timingForm.FindStringSubmatch(got.Timing); found == nil || found[1] != answered.Receipt.Measurement {
+			t.Errorf("a call with the code %q has the times %q", got.Code, got.Timing)
+		}
+	}
+}
+
 func wantWhole(t *testing.T, got outcome, text string) {
 	t.Helper()
 	if !got.Whole || got.Text != text || got.Code != "" {
@@ -219,7 +260,7 @@ func playCases(t *testing.T, client driverOf) {
 	for i, c := range clientCases {
 		for _, stream := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/stream=%v", c.name, stream), func(t *testing.T) {
-				if client.inProcess && c.name == "a killed Go side" {
+				if client.inProcess && strings.HasPrefix(c.name, "a killed Go side") {
 					t.Skip("the Go side is the app's own process")
 				}
 				fleet := echo

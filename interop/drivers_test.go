@@ -13,6 +13,7 @@ import (
 	"github.com/openai/openai-go/v3/option"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/traced"
 )
 
 // pipeDriver runs a program that reads each call as a line of JSON, and prints its outcome as another.
@@ -67,7 +68,9 @@ func openClient(t testing.TB, config, state string) (*blindlot.Client, error) {
 }
 
 func goCall(ctx context.Context, client *blindlot.Client, c call, got *outcome) error {
-	ctx, abort := context.WithCancel(blindlot.WithChat(ctx, c.Chat))
+	var trace blindlot.Trace
+	defer func() { got.Timing = traced.ServerTiming(trace) }()
+	ctx, abort := context.WithCancel(blindlot.WithTrace(blindlot.WithAnswer(blindlot.WithChat(ctx, c.Chat), c.Answer), &trace))
 	defer abort()
 	var resp *http.Response
 	sdk := openai.NewClient(option.WithHTTPClient(&http.Client{Transport: client}), option.WithAPIKey("unused"), option.WithMaxRetries(0), option.WithResponseInto(&resp))

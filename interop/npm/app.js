@@ -1,5 +1,5 @@
 // What an app does with the package. It runs unchanged under Node.js and in a browser.
-import { chatHeaders, codeOf, connect } from "@larchmere/blindlot";
+import { answerHeaders, chatHeaders, codeOf, connect } from "@larchmere/blindlot";
 import OpenAI from "openai";
 
 const clients = new Map();
@@ -46,7 +46,8 @@ export async function play(call) {
     const content = call.part ? [call.part] : call.image ? [{ type: "text", text: call.text }, { type: "image_url", image_url: { url: call.image } }] : call.text;
     const request = { model: "any", messages: [{ role: "user", content }], stream: call.stream };
     const deadline = new AbortController();
-    const { data, request_id } = await sdk.chat.completions.create(request, { headers: chatHeaders(call.chat), signal: deadline.signal }).withResponse();
+    const headers = { ...chatHeaders(call.chat), ...answerHeaders(call.answer) };
+    const { data, request_id } = await sdk.chat.completions.create(request, { headers, signal: deadline.signal }).withResponse();
     if (!call.stream) text = data.choices[0].message.content;
     for await (const chunk of call.stream ? data : []) {
       const first = !text;
@@ -55,10 +56,10 @@ export async function play(call) {
       if (text && call.then === "abort") deadline.abort(new DOMException("as by AbortSignal.timeout", "TimeoutError"));
       if (text && first && call.then === "kill") await globalThis.killWorker();
     }
-    const { seat, receipt } = await client.details(request_id);
-    return { text, whole: true, seat, receipt: JSON.parse(receipt) };
+    const { seat, receipt, timing } = await client.details(request_id);
+    return { text, whole: true, seat, timing, receipt: JSON.parse(receipt) };
   } catch (error) {
-    return { text, code: codeOf(error) ?? "no-code", message: String(error) };
+    return { text, code: codeOf(error) ?? "no-code", message: String(error), timing: error.headers?.get("Server-Timing") };
   }
 }
 

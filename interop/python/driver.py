@@ -80,7 +80,7 @@ def play(call):
         "model": "any",
         "messages": [{"role": "user", "content": content}],
         "stream": call["stream"],
-        "extra_headers": blindlot.chat_headers(call["chat"]),
+        "extra_headers": blindlot.chat_headers(call["chat"]) | blindlot.answer_headers(call["answer"]),
     }
     try:
         client = open_client(call["config"], call["state"])

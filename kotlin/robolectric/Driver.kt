@@ -2,6 +2,7 @@ package example.larchmere.chat
 
 import example.larchmere.blindlot.Blindlot
 import example.larchmere.blindlot.BlindlotException
+import example.larchmere.blindlot.ChatOptions
 import example.larchmere.blindlot.Message
 import example.larchmere.blindlot.Verification
 import kotlinx.coroutines.CancellationException
@@ -41,10 +42,10 @@ class Driver {
             val client = clients.getOrPut(config to state) { Blindlot.open(File(config).readBytes(), File(state)) }
             // Each call has a coroutine of its own, which an abort cancels.
             coroutineScope { async { ask(client, call, text) }.await() }?.let {
-                outcome.put("whole", true).put("seat", it.seat).put("receipt", JSONObject(it.receipt))
+                outcome.put("whole", true).put("seat", it.seat).put("receipt", JSONObject(it.receipt)).put("timing", it.timing)
             }
         } catch (e: BlindlotException) {
-            outcome.put("code", e.code.id).put("message", e.message)
+            outcome.put("code", e.code.id).put("message", e.message).put("timing", e.timing)
         } catch (_: CancellationException) {
             outcome.put("code", "canceled")
         }
@@ -59,13 +60,14 @@ class Driver {
             val parts = listOf(mapOf("type" to "text", "text" to question), mapOf("type" to "image_url", "image_url" to mapOf("url" to image)))
             val message = mapOf("role" to "user", "content" to if (image.isEmpty()) question else parts)
             val request = JSONObject().put("stream", call.getBoolean("stream")).put("messages", JSONArray(listOf(message)))
-            val answer = client.complete(request.toString(), chatName = chat)
+            val answer = client.complete(request.toString(), chatName = chat, answerName = call.getString("answer"))
             text.append(JSONObject(answer.text).getJSONArray("choices").getJSONObject(0).getJSONObject("message").getString("content"))
             return answer.verification
         }
         val photos = if (image.isEmpty()) emptyList() else listOf(Base64.getDecoder().decode(image.substringAfter("base64,")))
         var verified: Verification? = null
-        val answer = client.chat(chat, listOf(Message(Message.Role.USER, question, photos)), onVerified = { verified = it })
+        val options = ChatOptions(answerName = call.getString("answer"))
+        val answer = client.chat(chat, listOf(Message(Message.Role.USER, question, photos)), options, onVerified = { verified = it })
         (if (then == "cancel") answer.take(1) else answer).collect {
             text.append(it)
             if (then == "abort") currentCoroutineContext().cancel()

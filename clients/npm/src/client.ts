@@ -13,8 +13,20 @@ type EncodedDetails = Pick<Details, "seat" | "measurement" | "checkpoint" | "dra
 
 /** Returns the headers that name a request's chat. All of a chat's turns go to one node. The name may be any text, and stays on the device. */
 export function chatHeaders(name: string): Record<string, string> {
+  return { "Blindlot-Chat": quoted(name) };
+}
+
+/**
+ * Returns the headers that name a request's answer, which then outlives the call and the app.
+ * The same request under the same name reads the same answer from its start, until ten minutes after its end.
+ */
+export function answerHeaders(name: string): Record<string, string> {
+  return { "Blindlot-Answer": quoted(name) };
+}
+
+function quoted(name: string): string {
   // JSON escapes half of a surrogate pair, which a URI cannot hold.
-  return { "Blindlot-Chat": encodeURIComponent(JSON.stringify(name).slice(1, -1)) };
+  return encodeURIComponent(JSON.stringify(name).slice(1, -1));
 }
 
 function bytesOf(config: Options["config"]): Uint8Array {

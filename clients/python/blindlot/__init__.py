@@ -4,7 +4,7 @@ Open a `Client`, and give its `http_client()` to the SDK. All verifying, drawing
 by the Go client, which this package holds and runs as a child process.
 """
 
-from ._client import Checkpoint, Client, Details, chat_headers
+from ._client import Checkpoint, Client, Details, answer_headers, chat_headers
 from ._errors import Error, code_of
 
-__all__ = ["Checkpoint", "Client", "Details", "Error", "chat_headers", "code_of"]
+__all__ = ["Checkpoint", "Client", "Details", "Error", "answer_headers", "chat_headers", "code_of"]

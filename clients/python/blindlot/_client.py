@@ -50,7 +50,19 @@ def chat_headers(name: str) -> dict[str, str]:
 
     The name may be any text, and never leaves this machine.
     """
-    return {"Blindlot-Chat": quote(name, safe="", errors="surrogatepass")}
+    return {"Blindlot-Chat": _quoted(name)}
+
+
+def answer_headers(name: str) -> dict[str, str]:
+    """Return the `extra_headers` that name a request's answer, which then outlives the call and this process.
+
+    The same request under the same name reads the same answer from its start, until ten minutes after its end.
+    """
+    return {"Blindlot-Answer": _quoted(name)}
+
+
+def _quoted(name: str) -> str:
+    return quote(name, safe="", errors="surrogatepass")
 
 
 class _NoCookies(CookieJar):

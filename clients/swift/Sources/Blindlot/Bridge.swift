@@ -4,6 +4,7 @@ import Foundation
 /// The argument of blindlot_send.
 struct Question: Encodable, Sendable {
   var chat = ""
+  var answer = ""
   var text: String?
   var completion: String?
   var messages: [Message]?
@@ -14,7 +15,8 @@ struct Question: Encodable, Sendable {
 
 extension Question {
   init(chat: String, messages: [Message], options: ChatOptions) {
-    self.init(chat: chat, messages: messages, model: options.model, maxTokens: options.maxTokens, tools: options.tools)
+    self.init(
+      chat: chat, answer: options.answerName, messages: messages, model: options.model, maxTokens: options.maxTokens, tools: options.tools)
   }
 }
 
@@ -76,6 +78,7 @@ private struct Outcome: Decodable {
   struct Failure: Decodable {
     let code: String
     let message: String
+    let timing: String?
   }
   let error: Failure?
 }
@@ -88,7 +91,7 @@ func decode<Value: Decodable>(_ result: UnsafeMutablePointer<CChar>) throws -> V
   guard let failure = try decoder.decode(Outcome.self, from: data).error else { return try decoder.decode(Value.self, from: data) }
   // A call that the app has cancelled replaces this error, so that leaves only a client that was closed.
   if failure.code == "canceled" { throw ClientClosedError() }
-  throw BlindlotError(code: BlindlotError.Code(rawValue: failure.code), message: failure.message)
+  throw BlindlotError(code: BlindlotError.Code(rawValue: failure.code), message: failure.message, timing: failure.timing ?? "")
 }
 
 func json(_ value: some Encodable) throws -> String {

@@ -73,20 +73,20 @@ public final class Client: Sendable {
     try await Reply(Call(self, timeout), Question(chat: chatName, messages: messages, options: options))
   }
 
-  /// Asks a question that stands alone, and returns once the answer begins.
-  public func stream(_ question: String, timeout: Duration? = nil) async throws -> Reply {
-    try await Reply(Call(self, timeout), Question(text: question))
+  /// Asks a question that stands alone, and returns once the answer begins. See ``ChatOptions/answerName``.
+  public func stream(_ question: String, answerName: String = "", timeout: Duration? = nil) async throws -> Reply {
+    try await Reply(Call(self, timeout), Question(answer: answerName, text: question))
   }
 
   /// Returns the whole answer to a question that stands alone.
-  public func ask(_ question: String, timeout: Duration? = nil) async throws -> Answer {
-    let reply = try await stream(question, timeout: timeout)
+  public func ask(_ question: String, answerName: String = "", timeout: Duration? = nil) async throws -> Answer {
+    let reply = try await stream(question, answerName: answerName, timeout: timeout)
     return Answer(text: try await reply.reduce(into: "") { $0 += $1 }, verification: reply.verification)
   }
 
   /// Sends the JSON of an OpenAI chat completion request, as for a schema. The answer's text is the response's JSON.
-  public func complete(_ chatName: String, request: String, timeout: Duration? = nil) async throws -> Answer {
-    try await Call(self, timeout).step { blindlot_send($0, try json(Question(chat: chatName, completion: request))) }
+  public func complete(_ chatName: String, request: String, answerName: String = "", timeout: Duration? = nil) async throws -> Answer {
+    try await Call(self, timeout).step { blindlot_send($0, try json(Question(chat: chatName, answer: answerName, completion: request))) }
   }
 
   /// Fetches tokens unless the wallet holds a whole batch. Call it from a background task, off peak.

@@ -47,6 +47,8 @@ public struct BlindlotError: LocalizedError, Sendable {
   public let code: Code
   /// For programmers. It holds no part of a question.
   public let message: String
+  /// Is ``Verification/timing`` for a question that failed before its answer began, or empty.
+  public internal(set) var timing = ""
 
   public var errorDescription: String? { code.advice }
 }

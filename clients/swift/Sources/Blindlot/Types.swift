@@ -54,8 +54,12 @@ public struct ChatOptions: Sendable {
   /// An answer that reaches this many tokens ends in the error `truncated`.
   public var maxTokens: Int?
   public var tools: [Tool]
+  /// Lets the answer outlive the call and the app, so cancelling does not stop it. The same request under the same name reads
+  /// the same answer from its start, until ten minutes after its end, and is otherwise asked again. The name stays on the device.
+  public var answerName: String
 
-  public init(model: String? = nil, maxTokens: Int? = nil, tools: [Tool] = []) {
+  public init(model: String? = nil, maxTokens: Int? = nil, tools: [Tool] = [], answerName: String = "") {
+    self.answerName = answerName
     self.model = model
     self.maxTokens = maxTokens
     self.tools = tools
@@ -81,8 +85,10 @@ public struct Verification: Codable, Hashable, Sendable {
   public let sealedAt: Date
   /// JSON with which `blindlot verify` repeats the checks. It holds nothing of the question or the answer.
   public let receipt: String
-  /// The machine had no room to wait for a sleeping app, so the answer is lost after 8 s without a reader.
+  /// There was no room to wait for a sleeping app or to keep a named answer, so the answer is lost after 8 s without a reader.
   public let lingerRefused: Bool
+  /// Where the call spent its time until the answer began, and its node's release, in the form of the header Server-Timing.
+  public let timing: String
 }
 
 /// A whole answer.

@@ -4,7 +4,7 @@ import Blindlot
 import Foundation
 
 struct Call: Decodable {
-  let config, state, chat, text, image, then: String
+  let config, state, chat, answer, text, image, then: String
   let stream: Bool
 
   /// The bytes of the image, unless it is a remote one, which a Message cannot hold.
@@ -30,11 +30,12 @@ struct Completion: Decodable {
 /// Adds the answer to the text, and returns its verification if it seemed whole.
 @MainActor func ask(_ client: Client, _ call: Call, text: inout String) async throws -> Verification? {
   guard call.stream, call.image.isEmpty || call.photo != nil else {
-    let answer = try await client.complete(call.chat, request: String(decoding: call.request, as: UTF8.self))
+    let answer = try await client.complete(call.chat, request: String(decoding: call.request, as: UTF8.self), answerName: call.answer)
     text = try JSONDecoder().decode(Completion.self, from: Data(answer.text.utf8)).choices[0].message.content
     return answer.verification
   }
-  let reply = try await client.chat(call.chat, messages: [.user(call.text, photos: call.photo.map { [$0] } ?? [])])
+  let message = Message.user(call.text, photos: call.photo.map { [$0] } ?? [])
+  let reply = try await client.chat(call.chat, messages: [message], options: ChatOptions(answerName: call.answer))
   for try await piece in reply {
     text += piece
     if call.then == "cancel" { return nil }
@@ -58,9 +59,10 @@ var clients: [[String]: Client] = [:]
   do {
     if let verified = try await ask(open(call), call, text: &text) {
       outcome = ["whole": true, "seat": verified.seat, "receipt": try JSONSerialization.jsonObject(with: Data(verified.receipt.utf8))]
+      outcome["timing"] = verified.timing
     }
   } catch let error as BlindlotError {
-    outcome = ["code": error.code.rawValue, "message": error.message]
+    outcome = ["code": error.code.rawValue, "message": error.message, "timing": error.timing]
   } catch is CancellationError {
     outcome = ["code": "canceled"]
   }

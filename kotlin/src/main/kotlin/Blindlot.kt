@@ -68,7 +68,7 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
         chat(chatName, messages, ChatOptions(), timeout, onVerified = onVerified)
 
     /**
-     * Is [chat] with tools, a model or a limit.
+     * Is [chat] with tools, a model, a limit or a name for its answer.
      *
      * If the model calls tools, [onToolCalls] runs after the last text, and only if the answer is whole.
      * Add [Message.assistant] with those calls and a [Message.tool] for each, and chat again.
@@ -85,6 +85,7 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
         val fixed = options.copy(tools = options.tools.toList())
         return textOf(timeout, onVerified, onToolCalls) {
             nameChat(chatName)
+            nameAnswer(fixed.answerName)
             openChat(bind(turns, fixed))
         }
     }
@@ -95,14 +96,25 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
 
     /** Is [chat] for a question that stands alone. */
     public fun stream(question: String, timeout: Duration? = null, onVerified: suspend (Verification) -> Unit = {}): Flow<String> =
-        textOf(timeout, onVerified) { open(question.encodeToByteArray()) }
+        stream(question, "", timeout, onVerified)
+
+    /** Is [stream] with a name for its answer, as in [ChatOptions.answerName]. */
+    public fun stream(question: String, answerName: String, timeout: Duration? = null, onVerified: suspend (Verification) -> Unit = {}): Flow<String> =
+        textOf(timeout, onVerified) {
+            nameAnswer(answerName)
+            open(question.encodeToByteArray())
+        }
 
     /** Returns the whole answer to a question that stands alone. */
-    public suspend fun ask(question: String, timeout: Duration? = null): Answer = newCall(timeout).await { answerOf(ask(question.encodeToByteArray())) }
+    public suspend fun ask(question: String, timeout: Duration? = null, answerName: String = ""): Answer = newCall(timeout).await {
+        nameAnswer(answerName)
+        answerOf(ask(question.encodeToByteArray()))
+    }
 
     /** Sends the JSON of an OpenAI chat completion request, as for tools or a schema. The answer's text is the response's JSON. */
-    public suspend fun complete(request: String, timeout: Duration? = null, chatName: String = ""): Answer = newCall(timeout).await {
+    public suspend fun complete(request: String, timeout: Duration? = null, chatName: String = "", answerName: String = ""): Answer = newCall(timeout).await {
         nameChat(chatName)
+        nameAnswer(answerName)
         answerOf(chat(request.encodeToByteArray(), null))
     }
 
@@ -152,7 +164,7 @@ public class Blindlot private constructor(private val client: mobile.Client, pri
         val call = newCall(timeout)
         try {
             val reply = call.await(open)
-            onVerified(verificationOf(reply.verified()))
+            onVerified(call.verificationOf(reply.verified()))
             while (true) {
                 val text = call.await { reply.next() }
                 if (text.isEmpty()) break
@@ -172,7 +184,7 @@ private val steps = Executors.newCachedThreadPool { step -> Thread(step, "blindl
 /** Runs a blocking step of a call on another thread. Cancelling the coroutine cancels the call, which ends the step. */
 private suspend fun <T> Call.await(step: Call.() -> T): T = suspendCancellableCoroutine { caller ->
     caller.invokeOnCancellation { cancel() }
-    steps.execute { caller.resumeWith(runCatching { typed { step() } }) }
+    steps.execute { caller.resumeWith(runCatching { typed { step() } }.onFailure { (it as? BlindlotException)?.timing = timing() }) }
 }
 
 private fun bind(messages: List<Message>, options: ChatOptions = ChatOptions()): Conversation = Conversation().apply {
@@ -194,14 +206,15 @@ private fun toolCallsOf(reply: Reply): List<ToolCall> = buildList {
 }
 
 // The binding gives null for no bytes.
-private fun answerOf(answer: mobile.Answer) = Answer(answer.body?.decodeToString().orEmpty(), verificationOf(answer))
+private fun Call.answerOf(answer: mobile.Answer) = Answer(answer.body?.decodeToString().orEmpty(), verificationOf(answer))
 
-private fun verificationOf(answer: mobile.Answer) = Verification(
+private fun Call.verificationOf(answer: mobile.Answer) = Verification(
     seat = answer.seat,
     liveSeats = answer.liveSeats.toInt(),
     pool = answer.pool,
     hardware = answer.hardware,
     lingerRefused = answer.lingerRefused,
+    timing = timing(),
     measurement = answer.measurement,
     logSize = answer.logSize,
     logRoot = answer.logRoot,

@@ -41,7 +41,11 @@ public enum class ErrorCode(public val id: String) {
 }
 
 /** A failed call. Show the user the [code]'s advice. The message is for programmers, and holds no part of a question. */
-public class BlindlotException(public val code: ErrorCode, message: String) : Exception(message)
+public class BlindlotException(public val code: ErrorCode, message: String) : Exception(message) {
+    /** Is [Verification.timing] for a call that failed, or empty. */
+    public var timing: String = ""
+        internal set
+}
 
 /** Runs a call of the binding, and gives its error a type. */
 internal fun <T> typed(call: () -> T): T = try {

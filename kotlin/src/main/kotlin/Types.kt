@@ -38,6 +38,11 @@ public data class ChatOptions(
     /** An answer that reaches this many tokens ends in [ErrorCode.TRUNCATED]. */
     val maxTokens: Int? = null,
     val tools: List<Tool> = emptyList(),
+    /**
+     * Lets the answer outlive the call and the app, so cancelling does not stop it. The same request under the same name reads
+     * the same answer from its start, until ten minutes after its end, and is otherwise asked again. The name stays on the device.
+     */
+    val answerName: String = "",
 )
 
 /** What this device checked before it sealed a question: all that a "verified" badge may claim. */
@@ -60,8 +65,10 @@ public data class Verification(
     val pool: String = "",
     /** "sev-snp" or "tdx" if this device verified the report of the machine's chip, and otherwise empty. */
     val hardware: String = "",
-    /** The machine had no room to wait for a sleeping app, so the answer is lost after 8 s without a reader. */
+    /** There was no room to wait for a sleeping app or to keep a named answer, so the answer is lost after 8 s without a reader. */
     val lingerRefused: Boolean = false,
+    /** Where the call spent its time until the answer began, and its node's release, in the form of the header Server-Timing. */
+    val timing: String = "",
 )
 
 /** A whole answer. */

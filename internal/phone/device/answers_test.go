@@ -1,0 +1,40 @@
+package device
+
+import (
+	"os"
+	"testing"
+	"time"
+)
+
+func TestNoSenderFillsTheTableOfAnswers(t *testing.T) {
+	s, st, now := new(Memory), NewState(), time.Now()
+	keep := func(sender byte, n int) bool {
+		kept, err := KeepAnswer(t.Context(), s, Answer{Key: st.AnswerKey([32]byte{sender}, [32]byte{byte(n), byte(n >> 8)}), Sealed: now, Receipt: []byte{byte(n)}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return kept
+	}
+	n := 0
+	for keep(1, n) {
+		n++
+	}
+	first, err := TakeUpAnswer(t.Context(), s, st.AnswerKey([32]byte{1}, [32]byte{7}), now)
+	if n != maxAnswers/2 || !keep(2, 0) || err != nil || string(first.Receipt) != "\x07" {
+		t.Errorf("one sender kept %d answers, shut another out, or lost its own: %+v, %v", n, first, err)
+	}
+}
+
+func TestTheFirstFormatOfAnswersOpens(t *testing.T) {
+	record, err := os.ReadFile("testdata/answers-v1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &Memory{records: map[string][]byte{answersRecord: record, "answer-00a": []byte("receipt")}}
+	for _, counter := range []uint32{65537, 65537 + counterStep} {
+		a, err := TakeUpAnswer(t.Context(), s, []byte("key"), time.Date(2027, 1, 1, 0, 39, 0, 0, time.UTC))
+		if err != nil || string(a.Secret) != "secret" || a.Counter != counter || string(a.Receipt) != "receipt" {
+			t.Errorf("got %+v, %v", a, err)
+		}
+	}
+}
