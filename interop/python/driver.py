@@ -89,11 +89,12 @@ def play(call):
         args = client, call, request, outcome
         answer = asyncio.run(ask_async(*args)) if sys.argv[1] == "async" else ask(*args)
     except (openai.APIError, blindlot.Error) as e:
-        return outcome | {"code": blindlot.code_of(e), "message": str(e)}
+        timing = e.response.headers.get("Server-Timing") if isinstance(e, openai.APIStatusError) else None
+        return outcome | {"code": blindlot.code_of(e), "message": str(e), "timing": timing}
     if not call["stream"]:
         outcome |= {"text": answer.choices[0].message.content, "whole": True}
     details = client.details(answer.response.headers["x-request-id"] if call["stream"] else answer._request_id)
-    return outcome | {"seat": details.seat, "receipt": json.loads(details.receipt)}
+    return outcome | {"seat": details.seat, "timing": details.timing, "receipt": json.loads(details.receipt)}
 
 
 for line in sys.stdin:

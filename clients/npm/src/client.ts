@@ -8,8 +8,8 @@ import type { Details, Options, Status } from "./types.js";
 const baseURL = "http://blindlot.invalid/v1/";
 
 /** The details as the Go client encodes them. */
-type EncodedDetails = Pick<Details, "seat" | "measurement" | "checkpoint" | "draws" | "attempts"> &
-  Partial<Pick<Details, "pool" | "hardware">> & { live_seats: number; receipt: unknown };
+type EncodedDetails = Pick<Details, "seat" | "measurement" | "checkpoint" | "draws" | "attempts" | "timing"> &
+  Partial<Pick<Details, "pool" | "hardware">> & { live_seats: number; linger_refused?: boolean; receipt: unknown };
 
 /** Returns the headers that name a request's chat. All of a chat's turns go to one node. The name may be any text, and stays on the device. */
 export function chatHeaders(name: string): Record<string, string> {
@@ -78,8 +78,8 @@ export class Client {
   /** Returns what was verified for one of the last 256 answers, by its response's X-Request-Id. */
   async details(requestID: string): Promise<Details | undefined> {
     const response = await this.fetch(`receipts/${encodeURIComponent(requestID)}`);
-    const { live_seats: liveSeats, receipt, ...rest } = (await response.json()) as EncodedDetails;
-    return response.ok ? { pool: "", hardware: "", ...rest, liveSeats, receipt: JSON.stringify(receipt) } : undefined;
+    const { live_seats: liveSeats, linger_refused: lingerRefused = false, receipt, ...rest } = (await response.json()) as EncodedDetails;
+    return response.ok ? { pool: "", hardware: "", ...rest, liveSeats, lingerRefused, receipt: JSON.stringify(receipt) } : undefined;
   }
 
   /** Reads the device's state. */

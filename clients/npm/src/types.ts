@@ -26,6 +26,10 @@ export interface Details {
   checkpoint: { size: number; root: string };
   draws: number;
   attempts: number;
+  /** Where the call spent its time until its answer began, in the form of the header Server-Timing. */
+  timing: string;
+  /** There was no room to wait for a sleeping app, or to keep a named answer. */
+  lingerRefused: boolean;
   /** JSON, which `blindlot verify` checks offline. */
   receipt: string;
 }

@@ -43,6 +43,10 @@ class Details:
     """The name of the seat's pool, which is empty if the fleet names none."""
     hardware: str = ""
     """The kind of chip whose report was checked, which is empty if the trust root demands none."""
+    timing: str = ""
+    """Where the call spent its time until its answer began, in the form of the header Server-Timing."""
+    linger_refused: bool = False
+    """There was no room to wait for a sleeping app, or to keep a named answer."""
 
 
 def chat_headers(name: str) -> dict[str, str]:
@@ -115,6 +119,8 @@ class Client:
             live_seats=found["live_seats"],
             pool=found.get("pool", ""),
             hardware=found.get("hardware", ""),
+            timing=found["timing"],
+            linger_refused=found.get("linger_refused", False),
             measurement=found["measurement"],
             checkpoint=Checkpoint(found["checkpoint"]["size"], found["checkpoint"]["root"]),
             draws=found["draws"],
