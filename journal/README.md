@@ -12,6 +12,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes, at full size
 - [small-enough-to-audit](small-enough-to-audit.md): Less of our own in the phone and the node
 - [lines-of-the-phone](lines-of-the-phone.md): What the phone links
+- [named-answers](named-answers.md): An answer that outlives its app, and a call that explains its time
 - [shared-timers](shared-timers.md): Timers that two programs share
 - [formats-for-growth](formats-for-growth.md): One revision of the formats, for cached chats, pools, shifts and hardware
 

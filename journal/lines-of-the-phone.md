@@ -34,3 +34,18 @@ The old packages keep the servers' ends, and aliases for the rest. That freed ab
 
 [Counting a JPEG's blocks](cleaning-inside.md) and its like took 520 lines, and 330 were free. The linker showed about 270 lines in the phone's packages that no phone calls, of which 190 could move without exporting private fields.
 Moving them to new packages was tried first, and broke some thirty test programs outside this repository. So the phone's halves moved instead, behind aliases, as `envelope/layout` had: `attest/attested`, `bhttp/framed`, `exchange/asks` and `joint/viewask`. Private keys went to `sign/signing` and `manifest/signers`, so a phone now links no code that signs.
+
+## Room for named answers
+
+We wanted 600 lines, and found about 340. A walk over the references, which knew which types implement which interfaces, found almost nothing dead. Most of what no phone runs is methods that need private fields.
+
+| Option | Lines | Verdict |
+|---|---|---|
+| The JSON library checks `device.json` and successors, in place of our walk | 120 | Done. The relay now links that library, and a phone's error no longer lists the known keys. Servers' files keep the walk |
+| The wallet has its own pause, and links neither `sleep` nor `machine` | 60 | Done |
+| `checkpoint/treehead`, without the parser of notes | 50 | Done, behind aliases |
+| `chat/gather` leaves, and the phone keeps `chat.Calls` | 45 | Done |
+| One coder reads and writes the device's state | 25 | Done. We had guessed 100. Of 240,000 mutated records of every version, each parsed as before |
+| Single functions | 35 | Done |
+| The ledger's digest checks and members leave the manifest's package | About 100 | Not done: parsing binds them to each epoch, and a server that forgot to would lose a safety check |
+| Joining small files, to save their imports | About 5 each | Refused: an auditor gains nothing |
