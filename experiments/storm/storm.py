@@ -9,7 +9,7 @@ REPLICA_CORES (such as "0;1;2") and OTHER_CORES (such as "3-7") keep the replica
 steps:
   watch:SECONDS[:NAME]  print the load; with NAME, also keep each replica's CPU and heap profile in OUT_DIR
   gateways:N            start that many simulated gateways
-  kill, restart         kill the leader; start it again
+  kill, restart[:DIR]   kill the leader; start it again, perhaps from another folder of programs
   stop                  end the leader with SIGTERM, so that it hands over
   pause:SECONDS         stop the leader's process for a while
   roll, half, rolled    start a rollout; watch until half of the seats have moved; watch until it has ended
@@ -186,8 +186,9 @@ try:
                 ended, faults = leader, faults + 1
                 if fault == "pause":
                     threading.Timer(float(seconds[0]), os.kill, (leader["pid"], signal.SIGCONT)).start()
-            case ["restart"]:
-                started.append(start(ended["argv"], ended["log"], ended["cores"]))
+            case ["restart", *other]:
+                argv = [f"{other[0]}/blindlot", *ended["argv"][1:]] if other else ended["argv"]
+                started.append(start(argv, ended["log"], ended["cores"]))
                 ended["pid"] = started[-1].pid
             case ["roll"]:
                 (out / "roll").touch()

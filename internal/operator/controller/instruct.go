@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"hash/fnv"
 	"net/http"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -20,6 +21,16 @@ type listener struct {
 	seats []attest.Seat
 	// told is the tag of the last orders that it was sent, by any leader.
 	told uint64
+	// notice is the last that this leader sent it. It is sent again for as long as its basis holds.
+	notice []byte
+	basis  basis
+}
+
+// A basis is all that the orders for some seats depend on, under one leader.
+type basis struct {
+	tag            uint64
+	root, approval uint32
+	seats          int
 }
 
 func seatsOf(beat api.Heartbeat) []attest.Seat {
@@ -32,17 +43,24 @@ func seatsOf(beat api.Heartbeat) []attest.Seat {
 
 // enlist needs w.mu, once calls can reach the leader.
 func (w *watch) enlist(name string, from line, beat api.Heartbeat) *listener {
-	to := &listener{from, seatsOf(beat), beat.Known}
-	w.listeners[name] = to
+	to := w.listeners[name]
+	if to == nil || !slices.EqualFunc(to.seats, beat.Seats, func(seat attest.Seat, h api.SeatHealth) bool { return seat == h.Seat }) {
+		to = &listener{seats: seatsOf(beat)}
+		w.listeners[name] = to
+	}
+	to.line, to.told = from, beat.Known
 	return to
 }
 
 // instruct sends a platform its orders. It needs the watch's lock, under which s must be the newest state, so that no platform gets older orders after newer.
 func (l *leader) instruct(to *listener, s *state) {
-	orders := l.ordersFor(to.seats, s)
-	notice, _ := json.Marshal(api.Notice{Orders: &orders}) // numbers and digests always encode
-	to.told = orders.Tag
-	to.line.Notify(notice)
+	if now := (basis{s.tag(to.seats), s.manifest.RootVersion(), s.approvalSerial(), len(s.fleet.Seats)}); to.notice == nil || to.basis != now {
+		orders := l.ordersFor(to.seats, s)
+		to.notice, _ = json.Marshal(api.Notice{Orders: &orders}) // numbers and digests always encode
+		to.basis = now
+	}
+	to.told = to.basis.tag
+	to.line.Notify(to.notice)
 }
 
 // mostAnnounced bounds the platforms that are sent new orders in one step. Each answers with heartbeats and requests,

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/health"
@@ -39,13 +40,19 @@ func (f *Fleet) newStep(now time.Time, picture *health.Picture, limits Limits) *
 	return p
 }
 
+// spareSeats saves each step of a large fleet a megabyte of garbage.
+var spareSeats = sync.Pool{New: func() any { return new([]Seat) }}
+
 // Step brings the fleet up to date with its orders and its health. What protects phones happens
 // at once. Routine changes wait to share a manifest. It returns the sick seats that it took out.
 func (f *Fleet) Step(now time.Time, picture *health.Picture, limits Limits) (evicted []attest.Seat) {
 	p := f.newStep(now, picture, limits)
 	f.Clock = now.UnixMilli()
 	p.age()
-	before := slices.Clone(f.Seats)
+	spare := spareSeats.Get().(*[]Seat)
+	defer spareSeats.Put(spare)
+	*spare = append((*spare)[:0], f.Seats...)
+	before := *spare
 	p.withdraw()
 	p.judgeRollout()
 	p.keepDebts()
