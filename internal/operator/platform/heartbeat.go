@@ -33,6 +33,8 @@ func (p *Platform) heartbeat() api.Heartbeat {
 	for _, s := range p.seats {
 		h := s.health()
 		h.Fetching, h.FetchError = fetching, shorten(failure)
+		// A seat whose node has ended waits for the answers of the platform's other nodes, which is no fault of its release.
+		h.Finishing = h.Finishing || p.stopping.Load() && !h.Ready
 		beat.Seats = append(beat.Seats, h)
 	}
 	return beat

@@ -60,6 +60,9 @@ type Platform struct {
 	// confidential says that this process can have a real chip report.
 	confidential bool
 
+	// stopping says that the platform launches nothing more, and only waits for its nodes to finish.
+	stopping atomic.Bool
+
 	orders atomic.Pointer[map[attest.Seat]attest.Measurement]
 	// upcoming holds the release that each draining seat will be ordered to run. It changes after orders.
 	upcoming atomic.Pointer[map[attest.Seat]attest.Measurement]
@@ -145,6 +148,7 @@ func (p *Platform) Serve(ctx context.Context) error {
 	reporting.Go(func() { p.report(after) })
 
 	g, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { p.stopping.Store(true) })
 	g.Go(func() error { return p.mirror.Run(ctx) })
 	g.Go(func() error { refreshOnWaking(ctx, p.env.Now, p.refreshLog); return nil })
 	g.Go(func() error { p.recallOrders(ctx, p.current, p.revoked); return nil })

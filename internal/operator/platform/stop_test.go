@@ -1,9 +1,11 @@
 package platform
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
+	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/wire/launch"
 	"larchmere.example/blindlot/internal/wire/timing"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
@@ -34,6 +36,17 @@ func TestOnlyASoundReleaseOnARunningPlatformStaysForSleepers(t *testing.T) {
 			if stay := lateStay(stops, revoked); stay <= least || stay > most {
 				t.Errorf("stopping: %v, revoked: %v: a vacated node may stay for %v", stops, revoked, stay)
 			}
+		}
+	}
+}
+
+func TestASeatThatWaitsForItsPlatformToStopSaysSo(t *testing.T) {
+	p := &Platform{releases: newReleases(Config{}, &api.Client{}, slog.New(slog.DiscardHandler), nil, nil)}
+	p.seats = []*seat{{Platform: p}, {Platform: p, status: api.SeatHealth{Ready: true}}}
+	for _, stopping := range []bool{false, true} {
+		p.stopping.Store(stopping)
+		if seats := p.heartbeat().Seats; seats[0].Finishing != stopping || seats[1].Finishing {
+			t.Errorf("stopping: %v: it reports %+v", stopping, seats)
 		}
 	}
 }

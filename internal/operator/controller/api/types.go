@@ -74,7 +74,7 @@ type SeatHealth struct {
 	Fetching bool `json:"fetching,omitempty"`
 	// FetchError says why its last try at that failed.
 	FetchError string `json:"fetch_error,omitempty"`
-	// Finishing says that the node has been told to stop and still holds questions, so the next cannot start. The platform bounds that.
+	// Finishing says that the node, or its whole platform, has been told to stop and still holds questions, so the next cannot start. The platform bounds that.
 	Finishing bool `json:"finishing,omitempty"`
 	// Standby is set while the platform runs the release of Orders.Next beside the present one.
 	Standby Standby `json:"standby,omitempty"`
