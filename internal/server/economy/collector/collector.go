@@ -23,7 +23,7 @@ const (
 	maxGarbage  = 512 << 20
 	memoryShare = 16
 
-	leanGarbage, leanPercent = 56 << 20, 20
+	leanGarbage, leanPercent = 40 << 20, 20
 
 	// The runtime's defaults: garbage may grow to the size of the live heap, or of minHeap.
 	defaultPercent = 100
