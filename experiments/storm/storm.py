@@ -4,7 +4,9 @@
 usage: storm.py TEST_BINARY BIN_DIR OUT_DIR PLATFORMS STEP...
 
 TEST_BINARY is from `go test -c ./e2e`. Run this in a network namespace of its own, whose connections it counts.
+Widen net.ipv4.ip_local_port_range there, since all platforms share one address.
 REPLICA_CORES (such as "0;1;2") and OTHER_CORES (such as "3-7") keep the replicas off the simulators' cores.
+With CACHED=false the platforms fetch their binaries. They serve none to each other, so 10,000 take very long.
 
 steps:
   watch:SECONDS[:NAME]  print the load; with NAME, also keep each replica's CPU and heap profile in OUT_DIR
@@ -158,7 +160,7 @@ def time_successor(since: float) -> None:
 
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the fleet is stopped
-held = start_test("TestHeldFleet", "test.log", "-hold", str(out), "-cached")
+held = start_test("TestHeldFleet", "test.log", "-hold", str(out), f"-cached={os.environ.get('CACHED', 'true')}")
 replicas: list[Replica] = []
 try:
     while not (out / "fleet").exists():

@@ -27,8 +27,8 @@ import (
 // ready only once it has, so disks that are replaced one at a time lose none.
 type binaries struct {
 	dir string
-	// Each of these has a place for each download that may run at once. Platforms come to the leader last.
-	sending, sendingAsLeader chan struct{}
+	// Platforms come to the leader last.
+	sending, sendingAsLeader *api.Uploads
 	whole                    atomic.Bool
 	// checked says when each file was last found to match its name. Only copyFromPeers uses it.
 	checked map[api.Digest]time.Time
@@ -44,7 +44,7 @@ const (
 func binariesDir(cfg Config) string { return filepath.Join(string(cfg.DataDir), "binaries") }
 
 func newBinaries(dir string) *binaries {
-	return &binaries{dir: dir, sending: make(chan struct{}, maxDownloads), sendingAsLeader: make(chan struct{}, 1), checked: map[api.Digest]time.Time{}}
+	return &binaries{dir: dir, sending: &api.Uploads{Most: maxDownloads}, sendingAsLeader: &api.Uploads{Most: 1}, checked: map[api.Digest]time.Time{}}
 }
 
 func (b *binaries) readiness() error {
@@ -83,13 +83,13 @@ func (b *binaries) put(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (b *binaries) get(w http.ResponseWriter, r *http.Request, places chan struct{}) {
+func (b *binaries) get(w http.ResponseWriter, r *http.Request, uploads *api.Uploads) {
 	d, err := parseDigest(r.PathValue("digest"))
 	if err != nil {
 		respond.Problem(w, err)
 		return
 	}
-	api.SendBinary(w, r, b.path(d), places)
+	api.SendBinary(w, r, b.path(d), uploads)
 }
 
 // holds reports whether the binary is here and sound.

@@ -18,7 +18,7 @@ const (
 	// A handshake's turn lasts until its keys are made, and at most longestTurn. The next begins after restPerTurn times as
 	// long, and at least handshakeGap. So handshakes take at most two thirds of the CPU that the server gets, however little that is.
 	longestTurn, restPerTurn, handshakeGap = 20 * time.Millisecond, 2, time.Millisecond
-	// longestQueue handshakes may wait for their turns. Each holds about as much memory as the session that it becomes.
+	// longestQueue handshakes may wait in a line. Each holds about as much memory as the session that it becomes.
 	longestQueue = 12_000
 	// A caller that offers no session may be of release 3c689641, which gives up sooner than mtls.PatientWait.
 	waitWithoutSession = 5 * time.Second
@@ -32,15 +32,17 @@ var errCrowded = errors.New("too many platforms are connecting")
 // at once, their handshakes would otherwise starve Raft, time out, and be tried again without end.
 func PaceHandshakes(config *tls.Config) *tls.Config {
 	t, certificate := &turns{taken: make(chan struct{}, 1), keyed: make(chan struct{}, 1)}, config.GetCertificate
+	// The two lines take turns, so that the first downloads of a release do not wait for the sessions of a whole fleet.
+	sessions, others := newLine(mtls.PatientWait), newLine(waitWithoutSession)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if !slices.Contains(hello.SupportedProtos, mtls.Patient) {
 			return nil, nil
 		}
-		patience := waitWithoutSession
+		in := others
 		if slices.Contains(hello.SupportedProtos, session.Protocol) {
-			patience = mtls.PatientWait
+			in = sessions
 		}
-		if err := t.await(hello.Context(), patience); err != nil {
+		if err := t.await(hello.Context(), in); err != nil {
 			return nil, err
 		}
 		return nil, hello.Conn.SetReadDeadline(time.Now().Add(finishTime))
@@ -55,22 +57,32 @@ func PaceHandshakes(config *tls.Config) *tls.Config {
 	return config
 }
 
-type turns struct {
-	taken, keyed chan struct{}
-	waiting      atomic.Int64
+// A line holds the handshakes of one kind. Only its head waits for a turn.
+type line struct {
+	patience time.Duration
+	head     chan struct{}
+	waiting  atomic.Int64
 }
 
+func newLine(patience time.Duration) *line {
+	return &line{patience: patience, head: make(chan struct{}, 1)}
+}
+
+type turns struct{ taken, keyed chan struct{} }
+
 // await returns nil when the turn of a handshake begins. ctx ends with that handshake.
-func (t *turns) await(ctx context.Context, patience time.Duration) error {
-	defer t.waiting.Add(-1)
-	if t.waiting.Add(1) > longestQueue {
+func (t *turns) await(ctx context.Context, in *line) error {
+	defer in.waiting.Add(-1)
+	if in.waiting.Add(1) > longestQueue {
 		return errCrowded
 	}
 	select {
-	case t.taken <- struct{}{}:
-	case <-time.After(patience):
+	case in.head <- struct{}{}:
+	case <-time.After(in.patience):
 		return errCrowded
 	}
+	t.taken <- struct{}{}
+	<-in.head
 	began := time.Now()
 	go func() {
 		select {
@@ -98,10 +110,16 @@ func (t *turns) end() {
 	}
 }
 
-// A yielding listener lets all goroutines that are ready run before it takes the next connection. A flood of them then waits in the kernel, and not ahead of Raft.
-type yielding struct{ net.Listener }
+// A yielding listener lets all goroutines that are ready run after each few connections. A flood of them then waits in the kernel, and not ahead of Raft.
+type yielding struct {
+	net.Listener
+	accepted int
+}
 
-func (l yielding) Accept() (net.Conn, error) {
-	runtime.Gosched()
+func (l *yielding) Accept() (net.Conn, error) {
+	const few = 32
+	if l.accepted++; l.accepted%few == 0 {
+		runtime.Gosched()
+	}
 	return l.Listener.Accept()
 }

@@ -73,7 +73,7 @@ func TestAStarvedReplicaStartsFewerHandshakes(t *testing.T) {
 	}
 }
 
-func TestPlatformsWaitForAStarvedReplicaAndDoNotCallAgain(t *testing.T) {
+func TestPlatformsWaitForAStarvedReplicaAndADownloadPassesThem(t *testing.T) {
 	simhost.Run(t, func(t *testing.T) {
 		party, addr := mtlstest.New(t), mtlstest.FreeAddr(t)
 		ctx, cancel := context.WithCancel(simhost.Context(t))
@@ -86,11 +86,18 @@ func TestPlatformsWaitForAStarvedReplicaAndDoNotCallAgain(t *testing.T) {
 		}
 		const platforms = 250 // which take 15 s
 		var accepted atomic.Int64
-		go serve.Links(ctx, addr, PaceHandshakes(server), nil, func(conn *tls.Conn) { accepted.Add(1); conn.Close() })
+		go serve.Links(ctx, addr, PaceHandshakes(server), http.NotFoundHandler(), func(conn *tls.Conn) { accepted.Add(1); conn.Close() })
 		time.Sleep(time.Second)
 		for range platforms {
 			go session.NewTransport(func() *http.Transport { return platform.PatientTransport(mtls.Peer{Role: mtls.Log}) }).Connect(ctx, addr)
 		}
+		time.Sleep(time.Second)
+		download, began := platform.PatientTransport(mtls.Peer{Role: mtls.Log}), time.Now()
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr, nil)
+		if resp, err := download.RoundTrip(request); err != nil || resp.Body.Close() != nil || time.Since(began) > time.Second {
+			t.Errorf("a download, after %v: %v", time.Since(began), err)
+		}
+		download.CloseIdleConnections()
 		if time.Sleep(time.Minute); accepted.Load() != platforms {
 			t.Errorf("%d of %d got through at their first try", accepted.Load(), platforms)
 		}

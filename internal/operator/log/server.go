@@ -42,7 +42,7 @@ func (r *replica) listen(ctx context.Context, id *mtls.Identity, app App) error 
 	if err != nil {
 		return err
 	}
-	return serve.LinksOn(ctx, yielding{l}, config, h, func(conn *tls.Conn) { sessions.Accept(ctx, conn) })
+	return serve.LinksOn(ctx, &yielding{Listener: l}, config, h, func(conn *tls.Conn) { sessions.Accept(ctx, conn) })
 }
 
 // handler returns the replica's HTTP interface. Its requests end with ctx.

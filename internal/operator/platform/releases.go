@@ -25,7 +25,7 @@ import (
 // is a folder, named by its measurement, with the binary and its log entry.
 type releases struct {
 	dir, zone  string
-	sending    chan struct{} // has a place for each other platform that may download at once
+	sending    *api.Uploads // has a place for each other platform that may download at once
 	controller *api.Client
 	log        *slog.Logger
 	news       chan<- struct{} // nudged when a fetch ends
@@ -39,7 +39,7 @@ type releases struct {
 
 func newReleases(cfg Config, controller *api.Client, log *slog.Logger, news, arrived chan<- struct{}) *releases {
 	return &releases{
-		dir: filepath.Join(string(cfg.DataDir), "releases"), zone: cfg.Zone, sending: make(chan struct{}, maxUploads), controller: controller, log: log,
+		dir: filepath.Join(string(cfg.DataDir), "releases"), zone: cfg.Zone, sending: &api.Uploads{Most: maxUploads}, controller: controller, log: log,
 		news: news, arrived: arrived, images: map[attest.Measurement]*Image{}, failures: map[attest.Measurement]error{},
 	}
 }

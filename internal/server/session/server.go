@@ -45,9 +45,12 @@ type Server struct {
 	turnstiles sync.Map // a turnstile for each mtls.Role
 }
 
-// A turnstile lets goroutines through one at a time, each after all others that are ready to run. Go runs those in order, so without
+// A turnstile lets goroutines through a few at a time, each after all others that are ready to run. Go runs those in order, so without
 // it a server that is short of CPU would put each step of its other work behind the messages of a whole fleet.
 type turnstile chan struct{}
+
+// turnstileWidth is about 5 ms of messages. A goroutine that computes gets 10 ms in each round, and must not starve them either.
+const turnstileWidth = 64
 
 func (t turnstile) pass() {
 	if t != nil {
@@ -83,7 +86,7 @@ type Caller struct {
 func (s *Server) Accept(ctx context.Context, conn *tls.Conn) {
 	c := &Caller{wire: newWire(conn), server: s, ctx: ctx, state: conn.ConnectionState(), running: make(chan struct{}, maxCalls)}
 	if s.Yield {
-		t, _ := s.turnstiles.LoadOrStore(mtls.PeerOf(c.state).Role, make(turnstile, 1))
+		t, _ := s.turnstiles.LoadOrStore(mtls.PeerOf(c.state).Role, make(turnstile, turnstileWidth))
 		c.turnstile = t.(turnstile)
 	}
 	c.reading.Store(true) // A message may have come with the handshake.

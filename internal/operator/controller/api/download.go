@@ -48,29 +48,25 @@ type Source struct {
 	Retry config.Duration `json:"retry"`
 }
 
-// SendBinary answers a request with the file at path, if places is nil or has room. A server that
+// SendBinary answers a request with the file at path, if uploads has room. A server that
 // shared its link among all who ask would finish for none of them, and a queue would outlast their patience.
 // Over a session it only says whether it would, so that a platform that is refused has cost no handshake.
-func SendBinary(w http.ResponseWriter, r *http.Request, path string, places chan struct{}) {
+func SendBinary(w http.ResponseWriter, r *http.Request, path string, uploads *Uploads) {
 	f, err := os.Open(path)
 	if err != nil {
 		respond.Problem(w, problem.New(problem.NotFound, "this server does not hold that binary"))
 		return
 	}
 	defer f.Close()
-	if places != nil {
-		select {
-		case places <- struct{}{}:
-			defer func() { <-places }()
-		default:
-			respond.Problem(w, problem.New(problem.Overloaded, "this server is sending other binaries"))
-			return
-		}
-	}
-	if session.Carries(r) {
+	if session.Carries(r) && uploads.promise() {
 		w.Header().Set(readyHeader, "1")
 		return
 	}
+	if session.Carries(r) || !uploads.begin() {
+		respond.Problem(w, problem.New(problem.Overloaded, "this server is sending other binaries"))
+		return
+	}
+	defer uploads.end()
 	for err == nil { // the caller checks the digest, so a failure needs no report
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallPatience))
 		_, err = io.CopyN(w, f, stallUnit)
