@@ -14,14 +14,18 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
+// An approval or a trial lasts whole days.
+const day, mostDays = 24 * time.Hour, 366
+
 func init() {
 	register(command{name: "approval show", usage: "--config F", summary: "Print the seats and releases that the app team has approved", run: showApproval})
 	register(command{
-		name: "approval draft", usage: "--config F --out PROPOSAL [--pool NAME] [--add M] [--drop M] [--add-seats S] [--drop-seats S] [--days N]",
+		name: "approval draft", usage: "--config F --out PROPOSAL [--pool NAME] [--add M] [--drop M] [--add-seats S] [--drop-seats S] [--days N] [--trial M --trial-seats S]",
 		summary: "Draft the next approval; with no change it is a renewal", run: draftApproval,
 	})
 	register(command{
@@ -45,11 +49,11 @@ func showApproval(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	printApproval(os.Stdout, a)
+	printApproval(os.Stdout, a, trials.Of(s.Manifest(), s.Root()))
 	return nil
 }
 
-func printApproval(w io.Writer, a *manifest.Approval) {
+func printApproval(w io.Writer, a *manifest.Approval, tried trials.List) {
 	fmt.Fprintf(w, "Approval %d, until %s\n", a.Serial, a.Expiry.UTC().Format(time.RFC3339))
 	table, err := pool.TableOf(a)
 	if err != nil {
@@ -71,11 +75,11 @@ func printApproval(w io.Writer, a *manifest.Approval) {
 			fmt.Fprintf(w, "%srelease %s\n", indent, release)
 		}
 	}
+	printTrials(w, tried)
 	printTerms(w, a)
 }
 
 func draftApproval(ctx context.Context, args []string) error {
-	const day, mostDays = 24 * time.Hour, 366
 	fs := newFlags("approval draft")
 	configFile := fs.String("config", "", rootConfigUsage)
 	out := fs.String("out", "", "the `file` to write")
@@ -84,11 +88,16 @@ func draftApproval(ctx context.Context, args []string) error {
 	edit.declare(fs)
 	var hardware hardwareEdit
 	hardware.declare(fs)
+	var trial trialEdit
+	trial.declare(fs)
 	if err := parseOnlyFlags(fs, args, "config", "out"); err != nil {
 		return err
 	}
 	if *days < 1 || *days > mostDays {
 		return usageError("--days must be from 1 to %d", mostDays)
+	}
+	if err := trial.check(); err != nil {
+		return err
 	}
 	s, err := newestSnapshot(ctx, *configFile)
 	if err != nil {
@@ -112,10 +121,14 @@ func draftApproval(ctx context.Context, args []string) error {
 	if err := hardware.apply(ctx, next, s); err != nil {
 		return err
 	}
-	if err := configfile.Save(*out, drafting.ProposeApproval(s.Root(), next)); err != nil {
+	proposal := drafting.ProposeApproval(s.Root(), next)
+	if proposal.Trials.List, err = trial.apply(trials.Of(s.Manifest(), s.Root()), next, time.Now()); err != nil {
 		return err
 	}
-	printApproval(os.Stdout, next)
+	if err := configfile.Save(*out, proposal); err != nil {
+		return err
+	}
+	printApproval(os.Stdout, next, proposal.Trials.List)
 	fmt.Printf("It needs %d of the %d offline keys.\n", s.Root().RootThreshold, len(s.Root().RootKeys))
 	return nil
 }
@@ -130,10 +143,11 @@ func signApproval(_ context.Context, args []string) error {
 		return err
 	}
 	drafting.SignApproval(p.Approval, p.Fleet, signer)
+	drafting.SignTrials(&p.Trials, p.Approval, p.Fleet, signer)
 	if err := configfile.Save(file, p); err != nil {
 		return err
 	}
-	printApproval(os.Stdout, p.Approval)
+	printApproval(os.Stdout, p.Approval, p.Trials.List)
 	fmt.Printf("Key %s signed that for fleet %s. Signatures so far: %d.\n", signer.Key(), p.Fleet, len(p.Approval.Signatures))
 	return nil
 }
@@ -146,7 +160,7 @@ func publishApproval(fs *flag.FlagSet) operatorFunc {
 			return err
 		}
 		err := guard.give(ctx, func(g api.Guard) (api.Effect, error) {
-			return inTime(ctx, op.Approve, api.ApprovalOrder{Approval: p.Approval, Guard: g})
+			return inTime(ctx, op.Approve, api.ApprovalOrder{Approval: p.Approval, Trials: p.Trials, Guard: g})
 		})
 		if err == nil && !guard.preview {
 			fmt.Printf("Approval %d is in force until %s.\n", p.Approval.Serial, p.Approval.Expiry.UTC().Format(time.RFC3339))

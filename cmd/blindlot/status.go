@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 )
 
 func init() {
@@ -33,6 +34,7 @@ func init() {
 type clusterStatus struct {
 	Fleet     *api.Status                `json:"fleet"`    // nil if no controller answered
 	Approval  *manifest.Approval         `json:"approval"` // nil before the first
+	Trials    trials.List                `json:"trials,omitempty"`
 	Log       []serverStatus[log.Status] `json:"log"`
 	Witnesses []log.WitnessStatus        `json:"witnesses"`
 	Ledger    []ledgerReplica            `json:"ledger"`
@@ -64,7 +66,7 @@ func statusCommand(fs *flag.FlagSet) operatorFunc {
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		printFleet(table, s.Fleet)
 		if s.Approval != nil {
-			printApproval(table, s.Approval)
+			printApproval(table, s.Approval, s.Trials)
 			fmt.Fprintln(table)
 		}
 		printServers(table, s)
@@ -90,7 +92,7 @@ func gatherStatus(ctx context.Context, op *api.Operator) (s clusterStatus) {
 		s.Fleet = &fleet
 	}
 	if approval, err := op.Approval(ctx); err == nil {
-		s.Approval = approval.InForce
+		s.Approval, s.Trials = approval.InForce, approval.Trials
 	}
 	asking.Wait()
 	s.Ledger = judgeLedger(replicas)

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -58,6 +59,8 @@ type audit struct {
 
 	root *trustroot.Root
 	last *manifest.Manifest
+	// trials are those that the app team has signed for the newest manifest.
+	trials trials.List
 	// now is the witnesses' time for the checkpoint being read.
 	now time.Time
 	// emit is told of each event.
@@ -163,6 +166,7 @@ func (a *audit) read(entry []byte) {
 		a.checkRoots(e)
 		a.checkReleases(e)
 		a.checkApproval(e)
+		a.checkTrials(e)
 		a.checkApproved(e)
 		a.checkKeys(e)
 		a.checkLedger(e)

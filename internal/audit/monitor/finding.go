@@ -20,6 +20,7 @@ const (
 	KindOldRelease  Kind = "old-release"
 	KindLent        Kind = "lent-seat"
 	KindRollout     Kind = "rollout"
+	KindTrial       Kind = "trial"
 	KindApproval    Kind = "approval"
 	KindMonitor     Kind = "monitor"
 	KindFloor       Kind = "floor"

@@ -46,6 +46,8 @@ type fleet struct {
 	WentBack bool `json:"went_back,omitempty"`
 	// Trial is the latest release's.
 	Trial trial `json:"trial,omitzero"`
+	// Stints are those of the seats that have moved under a signed trial, since any other seat last moved.
+	Stints map[attest.Seat]stint `json:"stints,omitempty"`
 	// Dip is set while a fleet that was once clear of its floor has shrunk.
 	Dip *dip `json:"dip,omitempty"`
 	// WasClear is set once the fleet has been clear of its floor.
@@ -255,7 +257,7 @@ func (a *poolAudit) checkDip(c census, moved int) {
 	rollout, during := f.Dip.Moved >= f.Dip.Enough-f.Dip.Least, ""
 	if rollout {
 		during = " during a rollout"
-		f.Trial.From = nil // Seats that have explained a dip cannot go back unreported.
+		f.Trial.From, f.Stints = nil, nil // Seats that have explained a dip cannot go back unreported.
 	}
 	a.report(!rollout, KindFloor, "from entry %d the fleet fell to %d live seats of %d%s, against a floor of %d; that ended with %d live",
 		f.Dip.Entry, f.Dip.Least, f.Dip.Seats, during, f.Dip.Floor, c.live)
@@ -305,6 +307,9 @@ func (a *audit) conditions(now time.Time) (found []Finding) {
 	for _, own := range a.eachPool(a.last, a.present()) {
 		found = append(found, own.conditions(now)...)
 	}
+	for _, t := range a.runningTrials(now) {
+		found = append(found, Finding{Kind: KindTrial, Text: "the app's makers are trying " + describeTrial(t), subject: t.Release.String()})
+	}
 	if a.unheard() {
 		add(true, KindUnheard, "the fleet cannot be heard: the operator's controller or gateways have lost touch with over half of the machines, so those that are listed may not answer")
 	}
@@ -329,8 +334,10 @@ func (a *poolAudit) conditions(now time.Time) (found []Finding) {
 		moving := f.rollingOut(now) && f.Dip != nil && now.Sub(f.Dip.renewed()) < rolloutQuiet
 		add(!moving || c.live+planned < amend.Unshrunk(peak), KindShrinking, "%d seats are live, down from %d", c.live, peak)
 	}
-	if r := a.rollout(now); r != nil && now.Sub(f.Moved) >= rolloutQuiet && 2*r.Moved < r.Total {
-		add(true, KindLent, "%d of %d seats run release %s, and none has moved for ten minutes", r.Moved, r.Total, short(r.To))
+	if now.Sub(f.Moved) >= rolloutQuiet {
+		if text := a.standstill(now); text != "" {
+			add(true, KindLent, "%s", text)
+		}
 	}
 	if text := f.flapping(c.seats, now); text != "" {
 		add(true, KindFlapping, "%s", text)

@@ -30,7 +30,7 @@ type trial struct {
 // It returns what the move adds to a rollout's progress.
 func (a *poolAudit) noteMove(m *manifest.Manifest, mv move) (progress int) {
 	f, to := a.Fleet, mv.to.Measurement
-	turned, fellBack := to != f.Target, f.Trial.isLeftBy(mv)
+	turned, fellBack := to != f.Target, a.followStint(m, mv) || f.Trial.isLeftBy(mv)
 	// Only an alert speaks for the seats that follow. A move that raises none must not let them go back unreported.
 	f.WentBack = f.WentBack && !turned && !fellBack
 	switch {

@@ -30,7 +30,7 @@ var (
 	pageScript []byte
 
 	pageTemplate = sync.OnceValue(func() *template.Template {
-		return template.Must(template.New("page").Funcs(template.FuncMap{"short": short, "number": number, "machines": machines, "stamp": stamp}).Parse(pageSource))
+		return template.Must(template.New("page").Funcs(template.FuncMap{"short": short, "number": number, "machines": machines, "stamp": stamp, "seats": seatsIn}).Parse(pageSource))
 	})
 )
 
@@ -106,6 +106,11 @@ const looks = 5
 func (p page) Look(m attest.Measurement) string {
 	newer := slices.IndexFunc(p.Releases, func(r ReleaseReport) bool { return r.Measurement == m })
 	return fmt.Sprint("r", (len(p.Releases)-1-newer)%looks)
+}
+
+// OnTrial reports whether a release runs under a signed trial.
+func (p page) OnTrial(m attest.Measurement) bool {
+	return slices.ContainsFunc(p.Releases, func(r ReleaseReport) bool { return r.Trial.Release == m })
 }
 
 type cell struct{ Class, Title string }

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 	"larchmere.example/blindlot/internal/verify/view"
 )
 
@@ -66,6 +67,10 @@ type ReleaseReport struct {
 	// Seats counts those that are live or draining on it, and Draining the latter.
 	Seats    int `json:"seats"`
 	Draining int `json:"draining,omitempty"`
+	// Roster has their numbers.
+	Roster manifest.Roster `json:"roster,omitzero"`
+	// Trial is set while the release runs under one that the app team has signed.
+	Trial trials.Trial `json:"trial,omitzero"`
 }
 
 // A Rollout is inferred from seats that come back on another release.
@@ -112,7 +117,7 @@ func (m *Monitor) publish() *Report {
 		Time: now, Fleet: a.root.Fleet, Origin: a.root.Log.Origin, RootVersion: a.root.Version,
 		Checkpoint: m.head.Tree, Cosigned: a.Cosigned, Quorum: a.root.WitnessQuorum,
 		Draining: seatcount.In(a.last, manifest.Draining), Approval: a.last.Approval,
-		Releases: a.releaseReports(), manifest: a.last,
+		Releases: a.releaseReports(now), manifest: a.last,
 		Alerts: append([]Finding{}, m.state.Forks...), History: []Finding{},
 	}
 	r.addPools(a)
@@ -187,12 +192,9 @@ func (m *Monitor) announce(r *Report) {
 	m.announced = alerts
 }
 
-func (a *audit) releaseReports() []ReleaseReport {
-	seats, draining := make([]int, len(a.last.Releases)), make([]int, len(a.last.Releases))
+func (a *audit) releaseReports(now time.Time) []ReleaseReport {
+	seats, draining, running := seatsOfReleases(a.last), make([]int, len(a.last.Releases)), a.runningTrials(now)
 	for _, e := range a.last.Seats {
-		if e.State != manifest.Out {
-			seats[e.Release]++
-		}
 		if e.State == manifest.Draining {
 			draining[e.Release]++
 		}
@@ -201,7 +203,8 @@ func (a *audit) releaseReports() []ReleaseReport {
 	for n, r := range slices.Backward(a.Releases) {
 		report := ReleaseReport{Release: *r, Number: n + 1, Revoked: true, Approved: a.last.Approval != nil && drafting.AnyPoolLists(pools, r.Measurement)}
 		if i := slices.Index(a.last.Releases, r.Measurement); i >= 0 {
-			report.Revoked, report.Seats, report.Draining = false, seats[i], draining[i]
+			report.Revoked, report.Seats, report.Draining = false, seats[i].Len(), draining[i]
+			report.Roster, report.Trial = seats[i], running.Find(r.Measurement, now)
 		}
 		reports = append(reports, report)
 	}

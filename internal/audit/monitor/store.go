@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 	"larchmere.example/blindlot/internal/verify/tiles"
 )
 
@@ -115,6 +116,7 @@ func (m *Monitor) load() error {
 	if err := m.state.Audit.resume(m.shipped); err != nil || m.state.Checkpoint == "" {
 		return err
 	}
+	m.state.Audit.trials = trials.Of(m.state.Audit.last, m.state.Audit.root)
 	n, err := checkpoint.ParseNote([]byte(m.state.Checkpoint))
 	if err != nil {
 		return err

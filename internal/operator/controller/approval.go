@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -17,7 +18,9 @@ import (
 
 func (l *leader) approval(*http.Request, struct{}) (api.ApprovalState, error) {
 	s := l.state.Load()
-	return api.ApprovalState{InForce: s.manifest.Approval, RootKeys: s.root.RootKeys, RootThreshold: s.root.RootThreshold, Now: l.now()}, nil
+	return api.ApprovalState{
+		InForce: s.manifest.Approval, Trials: trials.Of(s.manifest, s.root), RootKeys: s.root.RootKeys, RootThreshold: s.root.RootThreshold, Now: l.now(),
+	}, nil
 }
 
 // approve puts a signed approval in force. The controller's checks spare the
@@ -40,6 +43,9 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		if err := checkSuccession(d.root, prev, next, d.now); err != nil {
 			return err
 		}
+		if err := order.Trials.Check(next, d.root); err != nil {
+			return problem.New(problem.Forbidden, "%v", err)
+		}
 		if err := api.CheckPools(table, prev, d.root); err != nil {
 			return problem.New(problem.Conflict, "%v", err)
 		}
@@ -52,6 +58,7 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 			}
 		}
 		d.manifest.Approval = next
+		trials.Set(d.manifest, order.Trials)
 		if err := d.followApproval(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
@@ -39,11 +40,13 @@ type ProposedApproval struct {
 	Version  int                `json:"version"`
 	Fleet    string             `json:"fleet"`
 	Approval *manifest.Approval `json:"approval"`
+	// Trials are left out if there are none, so that release 3c689641 can sign the file.
+	Trials trials.Signed `json:"trials,omitzero"`
 }
 
 // ProposeApproval returns a, for r's fleet, in the form that is saved.
 func ProposeApproval(r *trustroot.Root, a *manifest.Approval) ProposedApproval {
-	return ProposedApproval{approvalFileVersion, r.Fleet, a}
+	return ProposedApproval{Version: approvalFileVersion, Fleet: r.Fleet, Approval: a}
 }
 
 // Validate reports a file that is no approval.
@@ -53,5 +56,5 @@ func (p ProposedApproval) Validate() error {
 	}
 	_, err := pool.TableOf(p.Approval)
 	_, termsErr := p.Approval.Hardware()
-	return cmp.Or(p.Approval.Validate(), err, termsErr)
+	return cmp.Or(p.Approval.Validate(), err, termsErr, p.Trials.Validate())
 }

@@ -5,6 +5,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/signers"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/verify/sign/signing"
 )
@@ -25,6 +26,13 @@ func SignApproval(a *manifest.Approval, fleet string, s signers.OfflineSigner) {
 	a.Signatures = withSignature[manifest.Approving](a.Signatures, fleet, a.Body(), s)
 	if x := a.Annex; x != nil {
 		x.Signatures = withSignature[manifest.Annexing](x.Signatures, fleet, x.Body(a), s)
+	}
+}
+
+// SignTrials adds a signature to the trials that go with an approval, if there are any.
+func SignTrials(t *trials.Signed, a *manifest.Approval, fleet string, s signers.OfflineSigner) {
+	if len(t.List) > 0 {
+		t.Signatures = withSignature[trials.Trying](t.Signatures, fleet, t.Body(a), s)
 	}
 }
 

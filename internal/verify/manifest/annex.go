@@ -55,7 +55,7 @@ func (x *Annex) validate() error {
 	if _, zero := x.Sections[0]; zero {
 		return errors.New("the sections of an approval's annex count from 1")
 	}
-	return validateSignatures(x.Signatures)
+	return ValidateSignatures(x.Signatures)
 }
 
 // Body returns what is signed.

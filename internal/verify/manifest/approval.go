@@ -45,9 +45,9 @@ type Approval struct {
 
 // Signers returns how many of keys have signed a, and its annex if it has one, for the fleet.
 func (a *Approval) Signers(fleet string, keys []OfflineKey) int {
-	n := countSigners[Approving](a.Signatures, fleet, a.Body(), keys)
+	n := CountSigners[Approving](a.Signatures, fleet, a.Body(), keys)
 	if x := a.Annex; x != nil {
-		n = min(n, countSigners[Annexing](x.Signatures, fleet, x.Body(a), keys))
+		n = min(n, CountSigners[Annexing](x.Signatures, fleet, x.Body(a), keys))
 	}
 	return n
 }
@@ -79,9 +79,9 @@ func (a *Approval) Validate() error {
 		}
 	}
 	if a.Annex != nil {
-		return cmp.Or(a.Annex.validate(), validateSignatures(a.Signatures))
+		return cmp.Or(a.Annex.validate(), ValidateSignatures(a.Signatures))
 	}
-	return validateSignatures(a.Signatures)
+	return ValidateSignatures(a.Signatures)
 }
 
 // Body returns what is signed.

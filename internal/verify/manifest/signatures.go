@@ -39,7 +39,8 @@ func readSignature(s *cryptobyte.String, signature *ApprovalSignature) bool {
 	return s.CopyBytes(signature[:])
 }
 
-func validateSignatures(signatures []ApprovalSignature) error {
+// ValidateSignatures reports why a list of signatures cannot be encoded.
+func ValidateSignatures(signatures []ApprovalSignature) error {
 	if len(signatures) > maxApprovalSignatures {
 		return fmt.Errorf("an approval has at most %d signatures", maxApprovalSignatures)
 	}
@@ -51,8 +52,8 @@ func validateSignatures(signatures []ApprovalSignature) error {
 	return nil
 }
 
-// countSigners returns how many of keys have signed body.
-func countSigners[K sign.Kind](signatures []ApprovalSignature, fleet string, body []byte, keys []OfflineKey) int {
+// CountSigners returns how many of keys have signed body.
+func CountSigners[K sign.Kind](signatures []ApprovalSignature, fleet string, body []byte, keys []OfflineKey) int {
 	n := 0
 	for _, key := range keys {
 		signed := slices.ContainsFunc(signatures, func(s ApprovalSignature) bool {

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/signers"
+	"larchmere.example/blindlot/internal/verify/manifest/trials"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -26,6 +27,7 @@ import (
 // An ApprovalOrder puts a signed approval in force.
 type ApprovalOrder struct {
 	Approval *manifest.Approval `json:"approval"`
+	Trials   trials.Signed      `json:"trials,omitzero"`
 	Guard
 }
 
@@ -33,6 +35,7 @@ type ApprovalOrder struct {
 type ApprovalState struct {
 	// InForce is nil before the first approval.
 	InForce       *manifest.Approval    `json:"in_force"`
+	Trials        trials.List           `json:"trials,omitempty"`
 	RootKeys      []manifest.OfflineKey `json:"root_keys"`
 	RootThreshold int                   `json:"root_threshold"`
 	// Now is the controller's time.
@@ -88,22 +91,47 @@ var ErrNoOfflineKeys = errors.New("only the app team can sign the approval")
 // Amend signs and logs the approval that change makes of the one in force, if
 // they differ or a renewal is due. change may be nil.
 func (o *Operator) Amend(ctx context.Context, change func(*manifest.Approval, Status) error) error {
-	return o.amend(ctx, change, nil)
+	return o.amend(ctx, redraft{change: change})
 }
 
 // AmendForRoot has the approval signed by the keys that a proposed trust root needs, too.
 func (o *Operator) AmendForRoot(ctx context.Context, next *trustroot.Root) error {
-	return o.amend(ctx, nil, next)
+	return o.amend(ctx, redraft{nextRoot: next})
 }
 
-func (o *Operator) amend(ctx context.Context, change func(*manifest.Approval, Status) error, nextRoot *trustroot.Root) error {
+// A redraft says how the next approval differs from the one in force. Any field may be zero.
+type redraft struct {
+	change   func(*manifest.Approval, Status) error
+	nextRoot *trustroot.Root
+	// rollout is about to be ordered, and may be a trial.
+	rollout Rollout
+}
+
+// trialsFor returns the trials of a drafted approval: those in force that still apply, and r if it leaves at least half of its pool as it is.
+func trialsFor(next *manifest.Approval, state ApprovalState, r Rollout) trials.List {
+	table, _ := pool.TableOf(next) // The controller refuses an approval whose pools cannot be read.
+	list := state.Trials.Under(table.Pools, state.Now)
+	name, err := PoolFor(r.Pool, r.Release, table.Pools)
+	if len(r.Except) == 0 || r.Back || err != nil {
+		return list
+	}
+	roster, signed := table.Pools[table.Pools.Index(name)].Roster, list.Find(r.Release, state.Now).Seats
+	seats := roster.Without(manifest.NewRoster(r.Except...))
+	if 2*seats.Len() > roster.Len() || seats.Without(signed).Len() == 0 {
+		return list
+	}
+	trial := trials.Trial{Release: r.Release, Seats: signed.With(seats), End: state.Now.Add(trials.Life).UTC().Truncate(time.Second)}
+	return append(list.Without(r.Release), trial).Under(table.Pools, state.Now)
+}
+
+func (o *Operator) amend(ctx context.Context, r redraft) error {
 	held, err := o.offlineKeys()
 	if err != nil {
 		return err
 	}
 	state, err := o.Approval(ctx)
 	for err == nil {
-		refusal := o.amendOnce(ctx, state, held, change, nextRoot)
+		refusal := o.amendOnce(ctx, state, held, r)
 		if !errors.Is(refusal, problem.Conflict) {
 			return refusal
 		}
@@ -117,7 +145,7 @@ func (o *Operator) amend(ctx context.Context, change func(*manifest.Approval, St
 	return err
 }
 
-func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offlineKeys, change func(*manifest.Approval, Status) error, nextRoot *trustroot.Root) error {
+func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offlineKeys, r redraft) error {
 	signers := held.among(state.RootKeys, state.RootThreshold)
 	if signers == nil {
 		return ErrNoOfflineKeys
@@ -130,24 +158,26 @@ func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offl
 	if terms := o.Config.FirstTerms; err == nil && terms != nil && !next.Has(manifest.AnnexHardware) {
 		err = amend.SetHardware(next, *terms)
 	}
-	if err == nil && change != nil {
-		err = change(next, status)
+	if err == nil && r.change != nil {
+		err = r.change(next, status)
 	}
 	if err != nil {
 		return err
 	}
-	signAgain := nextRoot != nil && nextRoot.CheckApproval(state.InForce) != nil
+	signAgain := r.nextRoot != nil && r.nextRoot.CheckApproval(state.InForce) != nil
 	if signAgain {
-		signers = append(signers, held.among(nextRoot.RootKeys, nextRoot.RootThreshold)...)
+		signers = append(signers, held.among(r.nextRoot.RootKeys, r.nextRoot.RootThreshold)...)
 	}
-	if next.Equal(state.InForce) && !signAgain && next.Expiry.Sub(state.Now) > renewLocallyBefore {
+	tried := trials.Signed{List: trialsFor(next, state, r.rollout)}
+	if next.Equal(state.InForce) && tried.List.Equal(trialsFor(next, state, Rollout{})) && !signAgain && next.Expiry.Sub(state.Now) > renewLocallyBefore {
 		return nil
 	}
 	next = drafting.NextApproval(next, state.Now.Add(drafting.ApprovalLife))
 	for _, signer := range signers {
 		drafting.SignApproval(next, o.Config.Fleet, signer)
+		drafting.SignTrials(&tried, next, o.Config.Fleet, signer)
 	}
-	_, err = o.Approve(ctx, ApprovalOrder{Approval: next})
+	_, err = o.Approve(ctx, ApprovalOrder{Approval: next, Trials: tried})
 	return err
 }
 
@@ -268,19 +298,22 @@ func dropWithdrawn(next *pool.Table, status Status) error {
 
 // amendIfAble is Amend, except that it does nothing without the offline keys.
 func (o *Operator) amendIfAble(ctx context.Context, change Amendment) error {
-	err := o.Amend(ctx, change.Apply)
+	return ifAble(o.Amend(ctx, change.Apply))
+}
+
+func ifAble(err error) error {
 	if err == nil || errors.Is(err, ErrNoOfflineKeys) {
 		return nil
 	}
 	return fmt.Errorf("signing the approval: %w", err)
 }
 
-// Rollout is Client.Rollout, after any approval that it needs.
+// Rollout is Client.Rollout, after any approval or trial that it needs.
 func (o *Operator) Rollout(ctx context.Context, r Rollout) error {
 	change := func(next *pool.Table, status Status) error {
 		return cmp.Or(checkOwnModel(next.Pools, r), lastInLine(r.Pool, r.Release)(next, status))
 	}
-	if err := o.amendIfAble(ctx, change); err != nil {
+	if err := ifAble(o.amend(ctx, redraft{change: Amendment(change).Apply, rollout: r})); err != nil {
 		return err
 	}
 	return o.Client.Rollout(ctx, r)
