@@ -41,7 +41,7 @@ func (a *audit) checkApproval(m *manifest.Manifest) {
 		a.Serial = next.Serial
 		var terms []string
 		for _, p := range a.pools(m) {
-			terms = append(terms, fmt.Sprintf("%d seats and %d releases", p.Roster.Len(), len(p.Releases)))
+			terms = append(terms, counted(p.Roster.Len(), "seat")+" and "+counted(len(p.Releases), "release"))
 			if p.Name != "" {
 				terms[len(terms)-1] += " in pool " + p.Name
 			}

@@ -15,6 +15,7 @@ const (
 	KindUnreachable Kind = "unreachable"
 	KindStale       Kind = "stale"
 	KindLogDown     Kind = "log-down"
+	KindWitnesses   Kind = "witnesses"
 	KindRelease     Kind = "release"
 	KindUnapproved  Kind = "unapproved-release"
 	KindOldRelease  Kind = "old-release"
@@ -40,6 +41,8 @@ type Finding struct {
 	Alert bool   `json:"alert"`
 	Kind  Kind   `json:"kind"`
 	Text  string `json:"text"`
+	// Detail is the error behind it, for operators. The page leaves it out.
+	Detail string `json:"detail,omitempty"`
 	// Time is when the monitor saw it. Entries carry no time, so for those that
 	// were logged before the monitor's first run it is only a lower bound.
 	Time time.Time `json:"time"`
@@ -81,6 +84,9 @@ func (f Finding) String() string {
 	level := "notice"
 	if f.Alert {
 		level = "ALERT"
+	}
+	if f.Detail != "" {
+		f.Text += ": " + f.Detail
 	}
 	return fmt.Sprintf("%s %s: %s (entry %d)", level, f.Kind, f.Text, f.Entry)
 }

@@ -61,6 +61,8 @@ type Monitor struct {
 	head    checkpoint.Cosigned // state.Checkpoint, parsed
 	hashes  tiles.Hashes
 	trouble []Finding // of the last Sync
+	// logHeard says that in the last Sync a relay vouched that the log runs.
+	logHeard bool
 	// read is the last view whose entries have all been read.
 	read *view.Snapshot
 	// surveyed are the findings of the last Survey, and doubted the seats that it could not wholly check.

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
+	"unicode/utf8"
 
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -30,7 +32,9 @@ var (
 	pageScript []byte
 
 	pageTemplate = sync.OnceValue(func() *template.Template {
-		return template.Must(template.New("page").Funcs(template.FuncMap{"short": short, "number": number, "machines": machines, "stamp": stamp, "seats": seatsIn}).Parse(pageSource))
+		return template.Must(template.New("page").Funcs(template.FuncMap{
+			"short": short, "number": number, "machines": machines, "stamp": stamp, "seats": seatsIn, "counted": counted, "sentence": sentence,
+		}).Parse(pageSource))
 	})
 )
 
@@ -177,11 +181,20 @@ func (p page) Past() []Finding {
 	return slices.DeleteFunc(slices.Clone(p.History), func(f Finding) bool { return slices.Contains(p.conditions, f) })
 }
 
-func machines(n int) string {
+func machines(n int) string { return counted(n, "machine") }
+
+// counted puts a number before a noun, in the singular or the plural.
+func counted(n int, noun string) string {
 	if n == 1 {
-		return "1 machine"
+		return "1 " + noun
 	}
-	return number(n) + " machines"
+	return number(n) + " " + noun + "s"
+}
+
+// sentence gives a finding's text its capital and its full stop.
+func sentence(text string) string {
+	first, size := utf8.DecodeRuneInString(text)
+	return string(unicode.ToUpper(first)) + text[size:] + "."
 }
 
 // number groups the digits of an integer in threes.

@@ -33,6 +33,8 @@ type offer struct {
 	// note is the relay's checkpoint with every cosignature, unchecked, and logDown its mirror.LogDownHeader. Either may be empty.
 	note    []byte
 	logDown string
+	// answered is its mirror.AnsweredHeader.
+	answered bool
 }
 
 // NewClient returns a client for the relays of a trust root.
@@ -89,18 +91,11 @@ func askForNotes(ctx context.Context, offers []*offer) {
 	for _, o := range best(offers) {
 		wg.Go(func() {
 			if header, note, err := o.log.Get(ctx, "checkpoint", checkpoint.MaxNoteSize); err == nil {
-				o.note, o.logDown = note, header.Get(mirror.LogDownHeader)
+				o.note, o.logDown, o.answered = note, header.Get(mirror.LogDownHeader), header.Get(mirror.AnsweredHeader) == "1"
 			}
 		})
 	}
 	wg.Wait()
-}
-
-// logIsDown goes by most of the relays that say, so that one which is cut off or lies decides nothing.
-// The checkpoint cannot show it, since deputies keep that cosigned.
-func logIsDown(offers []*offer) bool {
-	saying := func(word string) int { return count(offers, func(o *offer) bool { return o.logDown == word }) }
-	return saying("1") > saying("0")
 }
 
 // best returns the offers that verified, newest first.

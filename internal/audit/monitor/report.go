@@ -32,6 +32,10 @@ type Report struct {
 	RootVersion uint32          `json:"root_version"`
 	Checkpoint  checkpoint.Tree `json:"checkpoint"`
 	Cosigned    time.Time       `json:"cosigned,omitzero"`
+	// LogHeard says that a relay has just vouched that the log runs. Deputies keep it cosigned even if it does not.
+	LogHeard bool `json:"log_heard"`
+	// Development says that one party holds every key of the trust root, the witnesses' among them.
+	Development bool `json:"development,omitempty"`
 
 	// Alerts are those in force, and History the latest other findings, newest first.
 	Alerts  []Finding `json:"alerts"`
@@ -115,7 +119,7 @@ func (m *Monitor) publish() *Report {
 	a, now := &m.state.Audit, m.opts.Now()
 	r := &Report{
 		Time: now, Fleet: a.root.Fleet, Origin: a.root.Log.Origin, RootVersion: a.root.Version,
-		Checkpoint: m.head.Tree, Cosigned: a.Cosigned, Quorum: a.root.WitnessQuorum,
+		Checkpoint: m.head.Tree, Cosigned: a.Cosigned, Quorum: a.root.WitnessQuorum, LogHeard: m.logHeard, Development: a.root.Development(),
 		Draining: seatcount.In(a.last, manifest.Draining), Approval: a.last.Approval,
 		Releases: a.releaseReports(now), manifest: a.last,
 		Alerts: append([]Finding{}, m.state.Forks...), History: []Finding{},
@@ -152,7 +156,7 @@ func (m *Monitor) lastCosigned(w checkpoint.WitnessKey) time.Time {
 }
 
 func (m *Monitor) conditions(now time.Time) []Finding {
-	a, found := &m.state.Audit, slices.Concat(m.trouble, m.surveyed)
+	a, found := &m.state.Audit, slices.Concat(m.outageAlerts(), m.trouble, m.surveyed)
 	if !a.Cosigned.IsZero() {
 		found = slices.Concat(found, a.conditions(now), a.chipConditions())
 		// It is an alert at half the greatest age, so that there is time to act before phones refuse.

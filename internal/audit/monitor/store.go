@@ -43,6 +43,8 @@ type state struct {
 	Forks      []Finding `json:"forks,omitempty"`
 	// Ahead holds signed checkpoints that are larger than Checkpoint.
 	Ahead []handed `json:"ahead,omitempty"`
+	// Outage is zero unless the relays' last word was that the log is down.
+	Outage outage `json:"outage,omitzero"`
 }
 
 // sealed is the state file from version 2 on. Version 1 was the bare state.

@@ -12,7 +12,7 @@ import (
 // A Summary answers a newcomer's first three questions. It claims only what the log shows,
 // and the log lists a dead seat for as long as the floor needs it.
 type Summary struct {
-	// Well is set only if there is no alert and the witnesses have just confirmed the log.
+	// Well is set only if there is no alert, the witnesses have just confirmed the log, and a relay hears it.
 	Well bool `json:"well"`
 	// Wrong is set if an alert is in force, other than for a dip from which the fleet has recovered.
 	Wrong     bool   `json:"wrong"`
@@ -25,11 +25,14 @@ func (r *Report) summarize() Summary {
 	confirmed := fresh(r.Cosigned, r.Time)
 	planned := slices.ContainsFunc(r.conditions, func(f Finding) bool { return f.Kind == KindShrinking && !f.Alert })
 	s := Summary{
-		Well:      len(r.Alerts) == 0 && confirmed,
+		Well:      len(r.Alerts) == 0 && confirmed && r.LogHeard,
 		Wrong:     slices.ContainsFunc(r.Alerts, func(f Finding) bool { return !f.over() || r.Live < amend.Unshrunk(r.Seats) && !planned }),
 		Verdict:   "The public log shows nothing wrong.",
 		Running:   r.running(confirmed),
 		Confirmed: fmt.Sprintf("Independent witnesses last confirmed the log at %s.", stamp(r.Cosigned)),
+	}
+	if r.Development {
+		s.Confirmed = fmt.Sprintf("The log was last confirmed at %s. This is a development fleet: one party holds every key, the witnesses' too, so nothing here is independent.", stamp(r.Cosigned))
 	}
 	switch {
 	case r.Cosigned.IsZero():
@@ -37,6 +40,8 @@ func (r *Report) summarize() Summary {
 	case !confirmed:
 		s.Verdict = "The monitor cannot tell how things stand now."
 		s.Confirmed = fmt.Sprintf("Nothing has been confirmed since %s.", stamp(r.Cosigned))
+	case !r.LogHeard:
+		s.Verdict = "The monitor cannot tell whether the log runs: no relay has said so yet."
 	case len(r.Alerts) > 0:
 		s.Verdict = fmt.Sprintf("Machines were missing, and that is over: %s from the last hour.", thereAre(len(r.Alerts)))
 	}
@@ -47,6 +52,8 @@ func (r *Report) summarize() Summary {
 		s.Verdict = fmt.Sprintf("Something is wrong: the monitor cannot get the log from any of the service's relays, and %s.", thereAre(len(r.Alerts)))
 	case slices.ContainsFunc(r.Alerts, func(f Finding) bool { return f.Kind == KindLogDown }):
 		s.Verdict = fmt.Sprintf("Something is wrong: the log is down, and %s.", thereAre(len(r.Alerts)))
+	case slices.ContainsFunc(r.Alerts, func(f Finding) bool { return f.Kind == KindWitnesses }):
+		s.Verdict = fmt.Sprintf("Something is wrong: too few witnesses cosign the log, and %s.", thereAre(len(r.Alerts)))
 	case s.Wrong:
 		s.Verdict = fmt.Sprintf("Something is wrong: %s.", thereAre(len(r.Alerts)))
 	}

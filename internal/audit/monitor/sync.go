@@ -41,15 +41,13 @@ func (m *Monitor) Sync(ctx context.Context) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.noteOutage()
+	m.noteStaleness()
 	m.trouble = nil
-	if logIsDown(offers) {
-		m.trouble = append(m.trouble, Finding{Alert: true, Kind: KindLogDown, Text: "the relays say that the log is down: until it is back, no release can be revoked, no key rotates and no dead machine leaves the draw"})
-	}
+	m.judgeLog(offers)
 	for _, o := range offers {
 		if o.err != nil {
 			// One bad relay is no reason to wake anybody while another serves the log.
-			m.trouble = append(m.trouble, Finding{Alert: !current, Kind: KindUnreachable, Text: fmt.Sprintf("relay %s: %v", o.relay, o.err)})
+			m.trouble = append(m.trouble, o.unreachable(!current))
 		}
 		// What a relay offered is held against the log even if no phone would take it.
 		if root := m.state.Audit.root; o.view != nil && o.view.Checkpoint.SignedBy(root.Log.Origin, root.Log.Keys) {
@@ -62,8 +60,8 @@ func (m *Monitor) Sync(ctx context.Context) error {
 	return err
 }
 
-// noteOutage puts a time without confirmation into the history, once it is over. It needs mu.
-func (m *Monitor) noteOutage() {
+// noteStaleness puts a time without confirmation into the history, once it is over. It needs mu.
+func (m *Monitor) noteStaleness() {
 	a, last := &m.state.Audit, m.Report()
 	if _, wasStale := m.announced[condition{kind: KindStale}]; wasStale && a.Cosigned.After(last.Cosigned) {
 		a.report(false, KindStale, "nothing was confirmed from %s until %s", stamp(last.Cosigned), stamp(a.Cosigned))

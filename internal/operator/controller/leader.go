@@ -44,7 +44,9 @@ type leader struct {
 	number uint64
 	// unannounced says that some platforms have yet to be sent their changed orders.
 	unannounced bool
-	watch       *watch
+	// gatewaysHeard is when a gateway's report last counted, or else when this leader first planned.
+	gatewaysHeard time.Time
+	watch         *watch
 	// shards and upgrade are what this leader has heard of the ledger.
 	shards  shardWatch
 	upgrade upgradeWatch
@@ -166,7 +168,11 @@ func (l *leader) plan(d *draft) {
 		}
 		d.fleet.RestSlowSeats(now, l.watch.picture.Load())
 		d.fleet.CloseDeadPools(l.watch.picture.Load())
-		d.markUnheard(l.watch.picture.Load())
+		picture := l.watch.picture.Load()
+		if picture.Gateways > 0 || l.gatewaysHeard.IsZero() {
+			l.gatewaysHeard = now
+		}
+		d.markUnheard(picture, now.Sub(l.gatewaysHeard))
 	}
 }
 

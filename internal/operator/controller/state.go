@@ -132,10 +132,13 @@ func (d *draft) encode() (err error) {
 }
 
 // markUnheard has the manifest say whether the leader cannot hear the fleet. The log lists dead seats
-// while the floor needs them, so monitors could not tell otherwise.
-func (d *draft) markUnheard(picture *health.Picture) {
+// while the floor needs them, so monitors could not tell otherwise. No seat answers without a gateway either, and gateless is how long none has reported.
+func (d *draft) markUnheard(picture *health.Picture, gateless time.Duration) {
+	// gatelessAfter outlasts a change of leader, and the restart of a fleet's only gateway.
+	const gatelessAfter = 30 * time.Second
 	was := memo.UnheardAt(d.manifest) != 0
-	switch is := d.fleet.OnDuty().Unheard(picture, was); {
+	cutOff := picture.Gateways == 0 && (was || gateless >= gatelessAfter) && d.fleet.Count(manifest.Out) < len(d.fleet.Seats)
+	switch is := cutOff || d.fleet.OnDuty().Unheard(picture, was); {
 	case is && !was:
 		memo.SetUnheardAt(d.manifest, d.logSize) // stamp corrects the index
 	case was && !is:

@@ -26,6 +26,9 @@ const (
 	// LogDownHeader tells monitors, with "1" or "0", whether the log itself has been unheard for downAfter.
 	// A server that has only just started, and has yet to hear the log, leaves it out.
 	LogDownHeader = "Blindlot-Log-Down"
+	// AnsweredHeader tells them, with "1", that a replica or a current deputy has confirmed the view within QuorumLife.
+	// If the log counts as down and the checkpoint is old too, no deputy is current, so the log runs and lacks its witnesses.
+	AnsweredHeader = "Blindlot-Log-Answered"
 
 	// downAfter outlasts an election on slow disks.
 	downAfter = 45 * time.Second
@@ -64,6 +67,9 @@ func (m *Mirror) tellIfLogIsDown(h http.Header) {
 		h.Set(LogDownHeader, "0")
 	} else if m.LogSilent() {
 		h.Set(LogDownHeader, "1")
+	}
+	if age, ok := m.confirmed.age(); ok && age < QuorumLife {
+		h.Set(AnsweredHeader, "1")
 	}
 }
 

@@ -148,6 +148,9 @@ func (l *Log) Handler(now func() time.Time) http.Handler {
 			time.Sleep(5 * time.Millisecond)
 		}
 		w.Header().Set("ETag", etag())
+		if _, set := w.Header()["Blindlot-Log-Down"]; !set {
+			w.Header().Set("Blindlot-Log-Down", "0")
+		}
 		_, _ = w.Write(l.Note(now()))
 	})
 	mux.HandleFunc("GET /log/entry/{index}", func(w http.ResponseWriter, r *http.Request) {
