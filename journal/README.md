@@ -237,6 +237,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [first-fault-runs](first-fault-runs.md): The first fault runs
 - [restored-tests](restored-tests.md): Putting eased tests back
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of the ledger, the quota and the log cost
+- [trials](trials.md): Showing a failing release, what a count may reveal, and signing a trial
 - [bars-and-status](bars-and-status.md): Barring an account, and what status can prove
 - [open-bugs](open-bugs.md): Each open bug and its test
 - [sweep-of-the-fixes](sweep-of-the-fixes.md): The sweep after the round of fixes

@@ -61,6 +61,6 @@ func (e *trialEdit) apply(list trials.List, next *manifest.Approval, now time.Ti
 
 func printTrials(w io.Writer, list trials.List) {
 	for _, t := range list {
-		fmt.Fprintf(w, "  trial of release %s, until %s, on %d seats: %s\n", t.Release, t.End.UTC().Format(time.RFC3339), t.Seats.Len(), t.Seats)
+		fmt.Fprintf(w, "  trial of release %s, until %s, on the seats %s\n", t.Release, t.End.UTC().Format(time.RFC3339), t.Seats)
 	}
 }

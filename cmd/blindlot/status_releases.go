@@ -16,8 +16,8 @@ func printReleases(w io.Writer, releases []api.Release, cohorts []api.Cohort) {
 			state += fmt.Sprintf("; their engines answered %d and failed %d", r.Answered, r.Failed)
 		}
 		for _, c := range cohorts {
-			if last, found := c.Beside(cohorts); found && c.Release == r.Measurement && c.WorseThan(last) {
-				state += fmt.Sprintf("; ALERT: it fails %.1f%%%s, and %.12s fails %.1f%%", 100*c.FailedShare(), inPool(c.Pool), last.Release, 100*last.FailedShare())
+			if c.Release == r.Measurement {
+				state += cohortAlert(c, cohorts)
 			}
 		}
 		if r.Revoked {
@@ -29,6 +29,19 @@ func printReleases(w io.Writer, releases []api.Release, cohorts []api.Cohort) {
 			state += "; no log replica in reach has its binary: publish it again"
 		}
 		fmt.Fprintf(w, "  %s\tentry %d\tcommit %.12q\t%s\t%s\n", r.Measurement, r.Index, r.Commit, state, r.Name)
+	}
+}
+
+// cohortAlert returns nothing for a cohort that does well enough.
+func cohortAlert(c api.Cohort, all []api.Cohort) string {
+	alert := fmt.Sprintf("; ALERT: it fails %.1f%%%s", 100*c.FailedShare(), inPool(c.Pool))
+	switch last, found := c.Beside(all); {
+	case found && c.WorseThan(last):
+		return alert + fmt.Sprintf(", and %.12s fails %.1f%%", last.Release, 100*last.FailedShare())
+	case c.Failing():
+		return alert
+	default:
+		return ""
 	}
 }
 

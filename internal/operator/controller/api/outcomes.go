@@ -33,8 +33,13 @@ func (c Cohort) Beside(all []Cohort) (last Cohort, found bool) {
 	return last, found
 }
 
+// leastFailures keeps a few unlucky questions from raising an alert.
+const leastFailures = 5
+
 // WorseThan reports whether c fails clearly more often than last. The alert ReleaseFailing has the same terms, and also counts empty answers.
 func (c Cohort) WorseThan(last Cohort) bool {
-	const leastFailures, margin = 5, 0.01
-	return c.Failed >= leastFailures && c.FailedShare() > 2*last.FailedShare()+margin
+	return c.Failed >= leastFailures && c.FailedShare() > 2*last.FailedShare()+0.01
 }
+
+// Failing reports whether c fails too often by any measure, as the alert ModelFailing does of the whole fleet.
+func (c Cohort) Failing() bool { return c.Failed >= leastFailures && c.FailedShare() > 0.05 }
