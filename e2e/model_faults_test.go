@@ -79,7 +79,7 @@ func TestAQuestionsOwnFaultCostsNoRedrawAndNoSecondNode(t *testing.T) {
 		for _, p := range f.processes(mtls.Platform) {
 			metrics = append(metrics, must(f.admin(p.Name, "/metrics"))...)
 		}
-		return unless(regexp.MustCompile(`blindlot_model_answers_total{outcome="rejected"} [1-9]`).Match(metrics), "no metric counts the rejections")
+		return unless(regexp.MustCompile(`blindlot_model_answers_total{outcome="rejected",pool="",release="\w+"} [1-9]`).Match(metrics), "no metric counts the rejections")
 	})
 
 	if _, err := client.Ask(t.Context(), []byte("crash")); !errors.Is(err, blindlot.ModelFailed) {

@@ -20,6 +20,16 @@ func (b *bench) hear(seats int, d time.Duration) {
 	}
 }
 
+// reach is hear, while a gateway reports that it reaches the first seats.
+func (b *bench) reach(heard, reached int, d time.Duration) {
+	for range d / api.LeastInterval {
+		b.watch.mu.Lock()
+		b.watch.table.Report(time.Now(), health.Gateway{Name: "gateway"}, api.Report{Reached: manifest.FirstSeats(reached)})
+		b.watch.mu.Unlock()
+		b.hear(heard, api.LeastInterval)
+	}
+}
+
 func (b *bench) wantUnheard(want bool) {
 	b.t.Helper()
 	last := b.term.Size() - 1
@@ -45,7 +55,7 @@ func TestTheLogSaysWhileTheFleetCannotBeHeard(t *testing.T) {
 		if b.hear(4, time.Minute); b.term.Size() != size || len(b.describe().Gone) != 6 {
 			t.Errorf("it logged %d more entries, and says %+v", b.term.Size()-size, b.describe())
 		}
-		b.hear(5, time.Second)
+		b.reach(5, 5, time.Second)
 		b.wantUnheard(false)
 	})
 }
@@ -62,7 +72,7 @@ func TestANewLeaderKeepsTheMarkUnlessAnEarlierReleaseCopiedIt(t *testing.T) {
 			b.wantUnheard(kept)
 			time.Sleep(25 * time.Second)
 			b.wantUnheard(true)
-			b.hear(10, time.Second)
+			b.reach(10, 10, time.Second)
 			b.wantUnheard(false)
 		})
 	}
@@ -71,23 +81,28 @@ func TestANewLeaderKeepsTheMarkUnlessAnEarlierReleaseCopiedIt(t *testing.T) {
 func TestTheLogSaysWhileGatewaysMissMostSeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t, 10, time.Now)
-		reach := func(seats int, d time.Duration) {
-			for range d / api.LeastInterval {
-				b.watch.mu.Lock()
-				b.watch.table.Report(time.Now(), health.Gateway{Name: "gateway"}, api.Report{Reached: manifest.FirstSeats(seats)})
-				b.watch.mu.Unlock()
-				b.hear(10, api.LeastInterval)
-			}
-		}
-		reach(10, 5*time.Second)
-		reach(4, 9*time.Second)
+		b.reach(10, 10, 5*time.Second)
+		b.reach(10, 4, 9*time.Second)
 		b.wantUnheard(false)
-		reach(4, 2*time.Second)
+		b.reach(10, 4, 2*time.Second)
 		b.wantUnheard(true)
 		if s := b.describe(); s.Live != 10 || len(s.Unreached) != 6 || s.Gone != nil || s.Gateways != 1 {
 			t.Errorf("the status is %+v", s)
 		}
-		reach(10, time.Second)
+		b.reach(10, 10, time.Second)
+		b.wantUnheard(false)
+	})
+}
+
+func TestTheLogSaysWhileNoGatewayReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, 10, time.Now)
+		b.reach(10, 10, 5*time.Second)
+		b.hear(10, 30*time.Second)
+		b.wantUnheard(false)
+		b.hear(10, 10*time.Second)
+		b.wantUnheard(true)
+		b.reach(10, 10, time.Second)
 		b.wantUnheard(false)
 	})
 }
