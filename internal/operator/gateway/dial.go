@@ -63,6 +63,11 @@ func (s *seats) turnToDial(to *seat) (done func()) {
 		}
 	}
 	s.turnToShake(to.hung.Load())() // A connection that had to wait for its handshake would run out of time.
+	// A node that was lost only just now may still hold answers, whether or not its seat is listed.
+	if turn := s.upkeep.turn(); turn > 0 && queue == s.dials.hung && !to.listed.Load() && !to.lostLately() {
+		leaveAfter(queue, turn)
+		return func() {}
+	}
 	return leaveAfter(queue, turnTime)
 }
 
@@ -119,9 +124,14 @@ func tunnel(ctx context.Context, conn *sock.Conn, config *tls.Config, former nod
 	return err
 }
 
+func (s *seat) lostLately() bool {
+	lost := s.lost.Load()
+	return lost != nil && time.Since(*lost) <= hurryFor
+}
+
 // openConn connects to the seat's address. The first try goes on beside the hurried ones, since the way may only be slow.
 func (s *seat) openConn(ctx context.Context, hurried chan struct{}) (*sock.Conn, error) {
-	if lost := s.lost.Load(); lost == nil || time.Since(*lost) > hurryFor {
+	if !s.lostLately() {
 		return sock.Connect(ctx, s.addr)
 	}
 	type result struct {

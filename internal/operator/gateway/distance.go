@@ -123,13 +123,15 @@ func (f *distances) nextRound() []*nodeLink {
 func (s *seats) evenDistances(ctx context.Context) {
 	f := &s.distances
 	for sleep.For(ctx, surveyEvery) == nil {
+		taken := 0
 		for _, l := range f.nextRound() {
 			left, wanted := l.distance.lifeLeft(time.Duration(s.watcher.Load().Crowding() * float64(sampleLife)))
 			if !wanted {
 				continue
 			}
 			// Behind a queue, a sample would say nothing of the way. Pongs that came together would wait for each other.
-			if left <= 0 && !l.Silent() && (s.lag() == 0 || l.distance.trip.Load() == 0) {
+			if left <= 0 && !l.Silent() && (s.lag() == 0 && s.upkeep.allowsSample(taken) || l.distance.trip.Load() == 0) {
+				taken++
 				periodic.AfterFunc(ctx, rand.N(surveyEvery), func() { l.Ping(nil) })
 			}
 			f.surveyIn(l, left)

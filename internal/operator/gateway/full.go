@@ -25,6 +25,9 @@ func (s *seats) reach() (reach hop.Reach) {
 	if reach != 0 || !s.settled.Load() {
 		s.absent.Store(new(time.Now()))
 	}
+	if s.catchUp.goesOn(reach != 0, s.total()) {
+		reach = hop.FewNodes
+	}
 	// The watcher knows before any phone is told that its seat is down, so its next try meets another gateway.
 	if watcher := s.watcher.Load(); watcher != nil && watcher.CutOff() {
 		s.cutOffAt.Store(new(time.Now()))

@@ -175,6 +175,7 @@ const behindAfter = 3 * time.Second
 func (g *gateway) announce(r admit.Reading) {
 	queue, load := g.networkLoad(), r.Load()
 	g.pairs.step(queue, r.Busy)
+	g.seats.upkeep.step(g.pairs.value() > 0, g.underWay.Load())
 	g.limits.divide(g.window.step(queue, g.underWay.Load()))
 	if queue >= 1 { // The limits hold a shorter one, and each change of the load costs a packet on every link.
 		load = max(load, queue)

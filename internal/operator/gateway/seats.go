@@ -39,6 +39,8 @@ type seats struct {
 	watcher   atomic.Pointer[link.Watcher]          // nil until follow has begun
 	troubled  func() bool                           // is the watcher's Patience.Troubled
 	dials     dialQueues
+	upkeep    upkeep
+	catchUp   catchUp
 	moved     chan struct{} // the controller's directory has changed
 	settled   atomic.Bool   // each seat that was live at the start has been tried
 	running   sync.WaitGroup
@@ -75,7 +77,7 @@ func (s *seats) get(number attest.Seat) *seat { return (*s.table.Load())[number]
 func (s *seats) follow(ctx context.Context, dir *directory) {
 	defer s.running.Wait()
 	patience := nodePatience
-	patience.Troubled = s.troubled
+	patience.Troubled, patience.Sparing = s.troubled, s.upkeep.rationed
 	s.watcher.Store(link.Watch(ctx, patience))
 	started := time.Now()
 	var fetched time.Time

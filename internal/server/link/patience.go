@@ -36,6 +36,9 @@ type Patience struct {
 	// Troubled, if set, reports whether the server's other connections have stopped answering. If that begins while no link has been
 	// heard for Asked, all are probed, since neither an idle link nor one whose peer sends datagrams would show that it is dead.
 	Troubled func() bool
+
+	// Sparing, if set, reports whether the server is short of packets. Asked is then as long as Open, and Idle twice as long.
+	Sparing func() bool
 }
 
 const (

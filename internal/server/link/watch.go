@@ -118,6 +118,9 @@ func (w *Watcher) tick(late time.Duration) {
 	// A watcher that hears its peers and cannot reach them is cut off too, so an open survey does not put that news off.
 	ended, open := w.meter.allowances()
 	p := w.patience.stretched(w.stretch)
+	if p.Sparing != nil && p.Sparing() {
+		p.Asked, p.Idle = p.Open, 2*p.Idle
+	}
 	r.Patience, r.overdueAfter = p.allowing(open), (p.Abandon+ended)/overdueShare
 
 	w.wakeDue(w.ticks.Add(1))
