@@ -16,6 +16,11 @@ import (
 // maxRouteChecks bounds the connections that a watcher has under way to find out whether a silent peer's route works.
 const maxRouteChecks = 64
 
+// A sparse link's kernel sends a lost probe again only two or three times before the link counts as overtaken. So until its
+// first time, each tick sends another probe, whose acknowledgement has the kernel repair the loss at once.
+// Many late probes are a queue or a cut, so a tick repeats at most maxRepeats.
+const maxRepeats = 8
+
 // A Watcher probes any number of links from one timer. A tick looks only at those that are awake, and rest.go says which those are.
 type Watcher struct {
 	patience Patience
@@ -101,6 +106,7 @@ type round struct {
 	overdue, sampled, sampledLate int
 	panelOverdue, panelSilent     int
 	prompt                        int // the roll call's pongs that came within a tick
+	repeats                       int
 	heard                         bool
 	stuck                         bool // some probe has just been unanswered for sock.StuckAfter
 }
@@ -175,6 +181,10 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 		if r.overdue++; s.inPanel {
 			r.panelOverdue++
 		}
+	}
+	if l.opts.Sparse && s.unanswered < sock.StuckAfter && r.repeats < maxRepeats && w.Lag() == 0 && !l.sock.Acknowledged() {
+		r.repeats++
+		l.Ping(&r.batch)
 	}
 	if s.unanswered >= r.Suspect {
 		l.suspect.Store(true)

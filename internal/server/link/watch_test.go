@@ -14,6 +14,13 @@ func (w *Watcher) Look() int {
 	return len(w.links)
 }
 
+// Pings returns how many have been sent.
+func (l *Link) Pings() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.echo.pings
+}
+
 // plant adds a link that has no connection.
 func (w *Watcher) plant(l *Link, s silence) { w.links[l], w.awake[l] = &s, &s }
 
