@@ -167,12 +167,12 @@ type record struct {
 	changedAt    time.Time // when Running, Ready or Crashes last did
 	missedFor    time.Duration
 	unreachedFor time.Duration
-	lostFor      time.Duration // by most gateways
-	late         bool          // it is spared, since its machine stands
-	roseAt       time.Time     // when it last came up in a start
-	missedAt     time.Time     // when some gateway first lost the seat, if one still misses it
-	droppedAt    time.Time     // when a gateway's report last left it out, after one that had it
-	regainedAt   time.Time     // when one last had it again, soon after that
+	lostAt       time.Time // when most gateways began to miss it, if they still do
+	late         bool      // it is spared because its machine's other seats seem to be reached, so those are doubted
+	roseAt       time.Time // when it last came up in a start
+	missedAt     time.Time // when some gateway first lost the seat, if one still misses it
+	droppedAt    time.Time // when a gateway's report last left it out, after one that had it
+	regainedAt   time.Time // when one last had it again, soon after that
 }
 
 // New returns the table of a leader whose term begins now.
@@ -306,7 +306,7 @@ func (t *Table) judge(now time.Time, elapsed time.Duration, pool *trend, region 
 		*s = Seat{SeatHealth: r.SeatHealth, Zone: r.zone, Heard: t.heard(now, r), Silent: r.quiet >= t.patience()}
 		s.Gone, s.Quiet = t.gone(r) && !t.Outheard, r.quiet
 		vouched := r.Ready && !t.overdue(now, r)
-		s.Reach = machines.judge(jury, r, jury.reach(seat, s, vouched), vouched, elapsed)
+		s.Reach = machines.judge(jury, r, jury.reach(seat, s, vouched), vouched)
 		s.Gone = s.Gone && (s.Reach != Reached || t.awake-r.awakeAt >= handOverAfter)
 		s.Missed = jury.missedByAll(seat)
 		r.missedFor += elapsed

@@ -52,7 +52,7 @@ func TestAFewLateSeatsOfAMachineThatStandsAreSparedForAWhile(t *testing.T) {
 		t.Errorf("after a second, the verdict on the late seat is %v, and %v are doubted", p.Seats[0].Reach, doubts)
 	}
 	h.play(LeastGap, manifest.Roster{})
-	if p, _ = h.play(longestStall-LeastGap, one); p.Seats[0].Down() {
+	if p, _ = h.play(longestStall, one); p.Seats[0].Down() {
 		t.Error("two stalls were added up")
 	}
 	if p, _ = h.play(LeastGap, one); !p.Seats[0].Down() {
@@ -63,19 +63,46 @@ func TestAFewLateSeatsOfAMachineThatStandsAreSparedForAWhile(t *testing.T) {
 	}
 }
 
+// machinesSeats returns the seats of so many machines of eight, which are spread over the zones, but for the first few seats of each.
+func (h *hall) machinesSeats(machines, but int) manifest.Roster {
+	var seats []attest.Seat
+	for m := range machines {
+		for i := but; i < h.share; i++ {
+			seats = append(seats, attest.Seat(m%3*h.size/3+m/3*h.share+i))
+		}
+	}
+	return manifest.NewRoster(seats...)
+}
+
 func TestCongestedMachinesAreEvictedOnlyWhileTheyAreFew(t *testing.T) {
-	for congested, want := range map[int]Reach{24: Lost, 96: Unknown} {
-		h, missed := newHall(240, 8), manifest.FirstSeats(congested)
-		h.play(LeastGap, missed)
-		for range 5 {
-			h.play(LeastGap, manifest.Roster{})
-			if p, _ := h.play(3*time.Second, missed); p.Seats[0].Reach != want {
-				t.Fatalf("with %d seats that come and go, the verdict is %v", congested, p.Seats[0].Reach)
-			}
+	for machines, want := range map[int]Reach{3: Lost, 12: Unknown} {
+		h := newHall(240, 8)
+		all, most := h.machinesSeats(machines, 0), h.machinesSeats(machines, 1) // Each machine's first seat comes and goes.
+		h.play(LeastGap, all)
+		h.play(LeastGap, manifest.Roster{})
+		if p, _ := h.play(time.Second, all); p.Seats[1].Down() {
+			t.Errorf("%d congested machines are given no time", machines)
 		}
-		if p, _ := h.play(congestedFor, missed); !p.Seats[0].Down() {
-			t.Errorf("%d seats that stay away are still spared", congested)
+		var p *Picture
+		for range 10 {
+			h.play(LeastGap, most)
+			p, _ = h.play(time.Second, all)
 		}
+		if p.Seats[1].Reach != want {
+			t.Errorf("with %d congested machines, the verdict is %v", machines, p.Seats[1].Reach)
+		}
+		if p, _ := h.play(regainTime, all); !p.Seats[1].Down() {
+			t.Errorf("%d machines that stay away are still spared", machines)
+		}
+	}
+}
+
+func TestALostZoneIsNotSparedForHavingBeenCongested(t *testing.T) {
+	h, zone := newHall(240, 8), manifest.FirstSeats(80)
+	h.play(LeastGap, zone)
+	h.play(LeastGap, manifest.Roster{})
+	if p, _ := h.play(LeastGap, zone); !p.Seats[0].Down() {
+		t.Error("it is spared")
 	}
 }
 

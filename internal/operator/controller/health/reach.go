@@ -64,8 +64,8 @@ func (t *Table) Report(now time.Time, from Gateway, r api.Report) api.Doubts {
 			}
 		}
 		for _, seat := range r.Reached.Without(last.reached).Seats() {
-			if int(seat) < len(t.seats) && now.Sub(t.seats[seat].droppedAt) < congestedFor {
-				t.seats[seat].regainedAt = now
+			if int(seat) < len(t.seats) {
+				t.seats[seat].noteRegained(now)
 			}
 		}
 	}
