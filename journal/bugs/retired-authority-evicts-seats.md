@@ -13,3 +13,5 @@ Each then waited about 250 ms before it dialled again, and two of three reports 
 
 **What is left.** Two gateways can still lack a seat at once, by chance. We did not confirm that this caused the one eviction. To end it, a gateway would have to make its new link before the old one is closed.
 `gateway.TestKnownIssueASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain` closes two gateways' links 5 ms before they look at their seats, and the controller's table then judges the seat down. With one link closed it does not.
+
+A seat that shares its machine is now [spared](../credit-and-pairs.md#evictions) for 2 s, so only one that is alone on its machine is still judged down.

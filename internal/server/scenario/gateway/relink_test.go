@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,12 +9,25 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
 
+func TestASeatThatSharesItsMachineIsNotJudgedDownWhileTwoGatewaysLinkAgain(t *testing.T) {
+	if judgedDownWhileTwoGatewaysLinkAgain(t, func(attest.Seat) string { return "platform" }) {
+		t.Error("it is judged down")
+	}
+}
+
+func TestKnownIssueASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain(t *testing.T) {
+	down := judgedDownWhileTwoGatewaysLinkAgain(t, func(seat attest.Seat) string { return fmt.Sprint("platform-", seat) })
+	known.Issue(t, down, "with two of its links closed, a sound seat that is alone on its machine is judged down: %v", down)
+}
+
 // Retiring a TLS authority closes each link at a random time. Here the test closes those of seat 0, each just
 // before its gateway looks at its seats, and the controller's own table judges the reports.
-func TestKnownIssueASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain(t *testing.T) {
+func judgedDownWhileTwoGatewaysLinkAgain(t *testing.T, platformOf func(attest.Seat) string) (down bool) {
+	t.Helper()
 	const lookEvery = servertiming.GatewayReport / 3
 	world.Simulate(t, world.Config{Gateways: 3, Seats: 3}, func(t *testing.T, w *world.World) {
 		type verdict struct {
@@ -27,7 +41,9 @@ func TestKnownIssueASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain(t *testing.T)
 			v := verdict{looks: map[*world.Server]time.Time{}}
 			w.OnReport(func(from *world.Server, r api.Report) {
 				now := time.Now()
-				table.Heartbeat(now, health.Platform{Name: "platform"}, api.Heartbeat{Seats: []api.SeatHealth{{Seat: 0, Ready: true}, {Seat: 1, Ready: true}, {Seat: 2, Ready: true}}})
+				for seat := range attest.Seat(len(listed)) {
+					table.Heartbeat(now, health.Platform{Name: platformOf(seat)}, api.Heartbeat{Seats: []api.SeatHealth{{Seat: seat, Ready: true}}})
+				}
 				table.Report(now, health.Gateway{Name: from.Name}, r)
 				v.looks[from], v.down = now, v.down || table.Judge(now, listed).Seat(0).Down()
 			})
@@ -50,7 +66,8 @@ func TestKnownIssueASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain(t *testing.T)
 		if last.down || closeLinks(w.Gateways[0]) {
 			t.Fatal("the seat is judged down with at most one link closed")
 		}
-		down := closeLinks(w.Gateways[:2]...)
-		known.Issue(t, down, "with two of its links closed, a sound seat is judged down: %v", down)
+		last = watch(func() { time.Sleep(10 * time.Second) }) // The controller forgets that the seat was late.
+		down = closeLinks(w.Gateways[:2]...)
 	})
+	return down
 }
