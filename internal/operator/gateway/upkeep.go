@@ -20,10 +20,10 @@ type upkeep struct {
 	dials atomic.Int64 // a second, or 0 while there is no ration
 }
 
-// step ends a tick.
+// step ends a tick. A gateway that has few requests is full of its own dials, as at a cold start, and those have nothing to give way to.
 func (u *upkeep) step(nearlyFull bool, open int64) {
 	var dials int64
-	if nearlyFull {
+	if nearlyFull && open >= leastWindow {
 		dials = max(open/requestsPerDial, leastDials)
 	}
 	u.dials.Store(dials)

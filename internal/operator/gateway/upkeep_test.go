@@ -39,6 +39,9 @@ func TestANearlyFullGatewayRationsOnlyTheDialsThatNobodyWaitsFor(t *testing.T) {
 				t.Errorf("%s: %d dials, want %d", name, got, c.want)
 			}
 		}
+		if s.upkeep.step(true, 0); s.upkeep.rationed() {
+			t.Error("a gateway that has no requests rations its dials")
+		}
 	})
 }
 
