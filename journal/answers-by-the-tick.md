@@ -23,14 +23,14 @@ The bytes are from single runs on another guest, with IP headers. There reads we
 | That, with `stream_interval` 8 | 5.8; 4.9 | 13.0; 10.4 | |
 | Phrases and a read a tick, with each event parsed by reflection | 10.9; 11.2 | 17.2; 17.8 | |
 | That, with events joined before they are parsed | 7.2; 7.8 | 13.7; 14.6 | |
-| That, with no reflection for an event that has the last one's frame: **ships** | 6.4; 6.5; 6.3 | 12.1; 12.2; 12.1 | 55 |
+| That, with no reflection for an event that has the last one's frame: **shipped first** | 6.4; 6.5; 6.3 | 12.1; 12.2; 12.1 | 55 |
 | The same for a phone of `3c689641`, so with no phrases | 6.6; 6.9 | 12.9; 13.3 | 136; 159 |
-| What ships, with `stream_interval` 8 too | 4.7; 4.6 | 10.3; 10.8 | |
+| The first of those two, with `stream_interval` 8 too | 4.7; 4.6 | 10.3; 10.8 | |
 
 So the aims of 0.2 for the node and 0.3 for all three are just missed, at 0.23 and 0.34, and the last row would meet them. Its gain is the kernel's, which frees a buffer for each event that the node reads.
 In a profile a third of that was waking the mock, since Go's poller waits for room on every socket.
 
-**The node reads once a tick, joins, and writes phrases.** It does not send `stream_interval`:
+**The node reads once a tick, and joins.** It wrote *phrases* too, which are control bytes for an event's frame, [until an audit of sizes](#sizes-by-construction). It does not send `stream_interval`:
 
 - The interval is a number of tokens, and the tick is a time. Eight tokens take 1.6 s on a slow model, and at 50 a second they wait 70 ms more on average.
 - vLLM sends only the very first token at once. If that is `<think>` or the start of a call, the first output waits for eight more.
@@ -50,7 +50,7 @@ Those waits are the user's, and 1.8 ms of a core is little beside 16 s of a GPU'
 | A very fast server? | A socket holds about 200 events, so the node sleeps less once it finds over 16 KiB |
 | Which events are joined before parsing? | Neighbours that differ only in their text and in the numbers after it. A token that could end a stop string ends the run, so the usage stays exact. Events with `logprobs` are parsed singly |
 | Why join again after parsing? | Otherwise a stop string's letters, or the start of a call, would decide how many events a flush has, and so its size |
-| Why control bytes, and no format of deltas? | The phone's part is a table and a loop, and what it expands is the old stream by construction. An old node's stream has no such bytes, so the response needs no flag. A compressor's sizes would follow the words |
+| Why were phrases control bytes, and no format of deltas? | The phone's part was a table and a loop, and what it expands is the old stream by construction. An old node's stream has no such bytes, so the response needs no flag. A compressor's sizes would follow the words |
 
 llama.cpp's two kinds of event take the same path, and `TestTheEventsOfARealLlamaCppAreJoined` shows that they are joined. We could not time it at 50 tokens a second.
 On busy cores SmolLM2 wrote 5 a second, which is under one a tick and leaves nothing to join. In one run of `llama:1` the node then took 171 ms for 300 tokens, against 152, and the phone got 146 KB, against 275. With four streams, every answer timed out under both versions.
@@ -70,7 +70,7 @@ Padding still never shrinks. We first took one small event a tick to hide at lea
 
 **Eight bytes a token was right only for English.** A token of Hindi or Thai can average 10. These are the same figures when half of the answers are in such a script (`sizes.py scripts`):
 
-| Tokens a second | `3c689641` | Phrases, and 8 bytes a token | 16 bytes, with or without phrases: **ships** |
+| Tokens a second | `3c689641` | Phrases, and 8 bytes a token | 16 bytes, with or without phrases |
 |---|---|---|---|
 | 5 to 100 | 0; 0.2 | 0 | 0 |
 | 130 | 1.1; 4.4 | 3.5; 3.5 | 0 |
@@ -84,8 +84,35 @@ So a flush counts for at least 16 bytes a token. That is a floor for the whole f
 - Tokens that the node had held back, such as a call's start, all counted in the flush that freed them. They now count for nothing, as when they made no event.
 - Log probabilities had lost the frames that dulled their sizes. They count for those frames again.
 
-Letters now show only where a tick's tokens average about 15 bytes, or 10 in a tick that also opens a call with a long name.
-**Sizes do show whether a phone asks for phrases, and so that it is newer than `3c689641`.** That is one bit of the app, and none of the answer. Hiding it would take the earlier phones' padding for all, at 90 to 160 bytes a token.
+Letters then showed only where a tick's tokens averaged about 15 bytes, and sizes showed whether a phone asked for phrases.
+
+## Sizes by construction
+
+Someone who wrote none of the above checked it against the rule that sizes reveal no more than in `3c689641`. It failed in three ways, and the tests had been fitted to each:
+
+| Leak | `3c689641` | How the tests missed it |
+|---|---|---|
+| One tick of long tokens, such as a table's rule of 64 dashes each, doubled the room for good. At 100 tokens a second that took 16 bytes a token | The frames left about 65 bytes a token of slack at that pace | Words had at most 14 bytes, and a call's were cut to 9 |
+| Over 40 tokens a tick take several reads, and each read's event counted a frame. A server's events are larger for calls, so an earlier phone's room at 94 tokens a tick was 4,096 for a call and 2,048 for words | A call's own events were larger too | The loop stopped at 40 tokens without phrases |
+| A gateway saw by the room of 256 that an app was new, and a node saw it by the request's field. The threat model promises that nothing marks an app's version | No such mark | Each form was compared only with itself |
+
+A test of flushes had also been narrowed, from no growth up to 20 tokens a tick to none before the last flush up to 16.
+
+A weight that is only a floor cannot mend the first, since some token is always longer. **So the room is now a function of the counts of tokens, and output that does not fit waits for the next flush.**
+
+| Option | Bytes a token | Verdict |
+|---|---|---|
+| 32 bytes a token, with phrases | About 90, by calculation | It moves the edge, and keeps the mark |
+| Phrases, padded as if there were none | About 90 | It keeps the field that a node sees, and saves nothing |
+| A room of 256 for all phones | 55 | An earlier phone's frame leaves about 40 letters a tick, so its answers would lag |
+| **No phrases, and output that waits** | BYTES | Within the target of 100. The further aim of 60 is given up for the promise |
+
+- A count that one flush cannot hold is carried too, and the room grows only at twice its size. Two events in a flush used to double an earlier phone's room for good, which is why it got 136 to 159 bytes a token.
+- A flush counts a frame for every 16 tokens, which is more than its reads can make. Events still count where they outnumber that, as when a system cannot pace its reads.
+- English never waits, as words, reasoning or a call, at 1 to 130 tokens a tick. A table's rule waits a tick or two. An answer that averages over 16 bytes a token for long can fall behind its model, and its last flush then shows by how much. That is the one leak of letters left.
+- An answer that begins with a call no longer sends its role a tick ahead, so the call's name comes up to 150 ms sooner.
+
+Phrases are in commit `ac64f9eb`. The controller's figure of open contexts was checked too, and stays. Resting needs it, it has noise and steps of 16,384 tokens, and the same operator's gateway sees each request's size to a quarter.
 
 ## The phone
 

@@ -12,10 +12,14 @@ import (
 	"context"
 	"strings"
 
+	"larchmere.example/blindlot/internal/base/direct"
 	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
+	"larchmere.example/blindlot/internal/phone/transport"
 )
+
+func init() { transport.DefaultDial = direct.Datagrams(transport.DefaultDial) }
 
 // Storage holds the device's state: a few named records of some kilobytes.
 // DirStorage suits most apps. Keep the records private and out of backups.

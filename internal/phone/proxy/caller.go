@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/direct"
 	"larchmere.example/blindlot/internal/phone/client"
 )
 
@@ -54,7 +56,7 @@ func (l callers) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &caller{socket: conn.(socket), exchanges: l.exchanges}, nil
+	return &caller{socket: conn.(socket), out: direct.Conn(conn), exchanges: l.exchanges}, nil
 }
 
 // A socket is a connection of TCP or of a Unix socket.
@@ -67,6 +69,7 @@ type socket interface {
 // A caller is a connection to the proxy.
 type caller struct {
 	socket
+	out       io.Writer // the socket
 	exchanges *exchanges
 	exchange  atomic.Pointer[exchange]
 
@@ -89,7 +92,7 @@ func (c *caller) Read(p []byte) (int, error) {
 }
 
 func (c *caller) Write(p []byte) (int, error) {
-	n, err := c.socket.Write(p)
+	n, err := c.out.Write(p)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reset = c.reset || isReset(err)

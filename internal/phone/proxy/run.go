@@ -68,5 +68,5 @@ func (c *Command) Run(ctx context.Context) error {
 	if NeedsKey && key != "" {
 		fmt.Fprintln(os.Stderr, "Its API key is in", filepath.Join(c.State, KeyFile))
 	}
-	return Serve(ctx, listener, Handler(client, Options{Key: key, Account: account, Notices: os.Stderr}), 10*time.Second)
+	return Serve(ctx, listener, fitProcessors(Handler(client, Options{Key: key, Account: account, Notices: os.Stderr})), 10*time.Second)
 }

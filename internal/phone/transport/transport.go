@@ -66,12 +66,13 @@ type Transport struct {
 
 const hasUDP = runtime.GOOS != "js" // As a constant, it lets the linker leave QUIC out of the WebAssembly.
 
-var dialer = net.Dialer{Timeout: connectTime, KeepAlive: -1}
+// DefaultDial is the default of Config.Dial. A front may wrap it, from an init function.
+var DefaultDial = (&net.Dialer{Timeout: connectTime, KeepAlive: -1}).DialContext
 
 // New returns a Transport with no connections or tickets.
 func New(config Config) *Transport {
 	if config.Dial == nil {
-		config.Dial = dialer.DialContext
+		config.Dial = DefaultDial
 	}
 	if config.Proxy == nil {
 		config.Proxy = http.ProxyFromEnvironment
@@ -90,7 +91,7 @@ func NewStandard(roots *x509.CertPool) *http.Transport {
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		ProxyConnectHeader:  http.Header{"User-Agent": {UserAgent}},
-		DialContext:         dialer.DialContext,
+		DialContext:         DefaultDial,
 		TLSClientConfig:     tlsConfig(roots),
 		TLSHandshakeTimeout: connectTime,
 		Protocols:           protocols,

@@ -17,7 +17,7 @@ const maxTranscript = 16 << 20
 type Transcript struct {
 	streamed bool
 	size     int
-	unread   []byte // a whole answer, or the line that has not ended yet
+	unread   []byte // a whole answer, or the lines that have not been parsed yet
 	text     strings.Builder
 	ended    bool
 }
@@ -33,14 +33,16 @@ func (t *Transcript) Write(p []byte) (int, error) {
 	if t.size > maxTranscript {
 		return len(p), nil
 	}
-	for line := range bytes.Lines(p) {
-		t.unread = append(t.unread, line...)
-		if t.streamed && line[len(line)-1] == '\n' {
-			t.takeLine(bytes.TrimSpace(t.unread))
-			t.unread = t.unread[:0]
-		}
-	}
+	t.unread = append(t.unread, p...)
 	return len(p), nil
+}
+
+// takeLines runs only on demand, since a phone that has slept since the last event parses several times more slowly.
+func (t *Transcript) takeLines() {
+	for end := bytes.IndexByte(t.unread, '\n'); t.streamed && end >= 0; end = bytes.IndexByte(t.unread, '\n') {
+		t.takeLine(bytes.TrimSpace(t.unread[:end]))
+		t.unread = t.unread[end+1:]
+	}
 }
 
 func (t *Transcript) takeLine(line []byte) {
@@ -59,7 +61,7 @@ func (t *Transcript) takeLine(line []byte) {
 
 // Text returns the text of a chat's answer so far. Part of an answer that is not streamed holds none.
 func (t *Transcript) Text() string {
-	if t.streamed {
+	if t.takeLines(); t.streamed {
 		return t.text.String()
 	}
 	c, err := ParseCompletion(t.unread)
@@ -74,7 +76,7 @@ func (t *Transcript) Text() string {
 // since SDKs read that in too many ways, and a node must not be able to end an answer for the app and not for the client.
 func (t *Transcript) MayHaveEnded() bool {
 	const field = "data:"
-	switch {
+	switch t.takeLines(); {
 	case t.ended || t.size > maxTranscript:
 		return true
 	case t.streamed:
