@@ -32,7 +32,7 @@ var (
 
 // BenchmarkLongChats plays ten chats of 20 turns on the trained model, each with its own system prompt of 2,000 tokens, over a link of 60 ms.
 // Each turn goes both through "blindlot proxy" and straight to another llama.cpp, which has the same slots and threads, and its own caches on.
-// The servers have four slots. Two or all ten chats are open, and one or four of those ask at once. Run it with -benchtime 1x -timeout 0.
+// The node has four slots, and its server one more, as in the manual. Two or all ten chats are open, and one or four of those ask at once. Run it with -benchtime 1x -timeout 0.
 func BenchmarkLongChats(b *testing.B) {
 	for _, c := range []struct{ open, atOnce int }{{2, 1}, {10, 1}, {10, 4}} {
 		b.Run(fmt.Sprintf("open=%d,at-once=%d", c.open, c.atOnce), func(b *testing.B) {
@@ -51,7 +51,7 @@ func BenchmarkLongChats(b *testing.B) {
 
 // startBothSides returns the base URLs of the proxy and of the direct server.
 func startBothSides(b *testing.B) [2]string {
-	weights, args := *llamaWeights, fmt.Sprint("--parallel 4 --ctx-size 20480 --threads ", *llamaThreads, " ", *llamaArgs)
+	weights, args := *llamaWeights, fmt.Sprint("--parallel 5 --ctx-size 25600 --threads ", *llamaThreads, " ", *llamaArgs)
 	if weights == "" {
 		weights = trainedModel(b)
 	}
