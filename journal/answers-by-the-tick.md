@@ -105,7 +105,7 @@ A weight that is only a floor cannot mend the first, since some token is always 
 | 32 bytes a token, with phrases | About 90, by calculation | It moves the edge, and keeps the mark |
 | Phrases, padded as if there were none | About 90 | It keeps the field that a node sees, and saves nothing |
 | A room of 256 for all phones | 55 | An earlier phone's frame leaves about 40 letters a tick, so its answers would lag |
-| **No phrases, and output that waits** | BYTES | Within the target of 100. The further aim of 60 is given up for the promise |
+| **No phrases, and output that waits** | 93 | Within the target of 100. The further aim of 60 is given up for the promise |
 
 - A count that one flush cannot hold is carried too, and the room grows only at twice its size. Two events in a flush used to double an earlier phone's room for good, which is why it got 136 to 159 bytes a token.
 - A flush counts a frame for every 16 tokens, which is more than its reads can make. Events still count where they outnumber that, as when a system cannot pace its reads.

@@ -67,3 +67,7 @@ One direct batch of the second row took 10.2 s for no reason that we found. With
 
 **The slowest of each four misses it.** With four slots it took 9 to 11 s, about twice the direct wait. We take that for the server's last slot, whose answer the node withholds until another has ended, so that its test can have the slot.
 With a fifth slot it took 5.2 to 9.9 s, and 5.8 at the median, against about 4.5 directly. It then mostly misses the first batch, and waits for that and its own.
+
+**Lending that slot sooner failed.** We let an answer that had just begun count as keeping the rate, so that the last of a burst would be read beside the others. A burst of slow questions then had its last one begun, recalled and begun again,
+which `TestSlowQuestionsInEverySlotTakeNoSoundSeatOut` and `TestASickServerThatABurstFillsLeavesTheDrawAndBreaksNoAnswer` forbid. The output would still have been withheld.
+The platform could add the fifth slot itself, but that takes memory which a running release may not have. So the manual's example and the benchmark now have it, and **the slowest turn still misses 1.1**: the node restores each chat before it asks, so a burst's prompts reach the server one after another.

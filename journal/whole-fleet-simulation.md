@@ -82,3 +82,10 @@ A new leader could wait 20 s for a platform that it has never heard, as it does 
 
 Measured on a 32-vCPU guest with over 100 runnable threads, a seed takes 25 s of CPU for about three simulated minutes. The profile is flat: it is the servers' own heartbeats, polls and signatures.
 Slowing their timers would be cheaper, but would change the races that the simulation is for.
+
+## Nodes that front a model
+
+The simulation ran only the drill's engine, so the product's had never met a fault together with a rollout. `DrawModel` takes a seed's schedule, runs the model engine before the mock of vLLM, and adds a rollout and up to two faults of model servers, which die or hang.
+Those faults are not among the ones that `Draw` picks from, since a new entry there would change every seed's schedule, and with that the seeds that catch the planted bugs.
+
+Seeds 1 to 25 passed, at about 35 s of CPU each, so **it has found nothing yet.** The simulated platform does not see a model server end, so the node must find that by itself. No read is paced there, since the server has no socket of the kernel's.

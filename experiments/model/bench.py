@@ -12,7 +12,8 @@ fleet takes.
 
 BIN names servers that are built already, such as an earlier release's, and PHONE the commit or checkout whose client
 the phones use. PERF names a folder for profiles, and NODE_CORES and OTHER_CORES where to pin them. MOCK, in JSON, sets
-the fields of a mockvllm.Server, and NODE_CONFIG adds to the node's configuration.
+the fields of a mockvllm.Server, and NODE_CONFIG adds to the node's configuration. WEIGHTS names another model for
+llama.cpp, such as the faster one that scripts/cut-model.py makes.
 """
 
 import json
@@ -65,7 +66,7 @@ CASES.update(dict.fromkeys(APPS, (8, "-tokens 800 -settle 15s")))
 ASKED = {case.partition(":")[0] for case in sys.argv[1:]}
 ON_WIRE = "IN_NAMESPACE" in os.environ
 GO_BUILD = ("go", "build", "-trimpath", "-buildvcs=false", "-o")
-LLAMA_ARGS = "--host {socket} --cache-ram 0 --slot-prompt-similarity 0 --parallel 8 --ctx-size 16384 --threads 1"
+LLAMA_ARGS = "--host {socket} --cache-ram 0 --slot-prompt-similarity 0 --parallel 9 --ctx-size 18432 --threads 1"
 VLLM_ARGS = "--uds {socket} --mm-processor-cache-gb 0 --enable-prompt-tokens-details --max-num-seqs 4096"
 COLUMNS = """answers node gateway relay fabric phone node_tcp node_udp to_relay to_phone from_phone app direct probes
     first_p50_ms first_p99_ms node_mb"""
@@ -156,7 +157,7 @@ class Bench:
         model: dict[str, object]
         if "llama" in ASKED:
             server = Path(shutil.which("llama-server") or sys.exit("llama-server is not on the PATH")).resolve()
-            weights = next(Path(".tools/models").glob("SmolLM2*.gguf")).resolve()
+            weights = Path(os.environ.get("WEIGHTS") or next(Path(".tools/models").glob("SmolLM2*.gguf"))).resolve()
             model = {
                 "server": self.measured(server),
                 "files": [self.measured(server.parents[1]), self.measured(weights)],
