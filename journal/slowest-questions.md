@@ -77,3 +77,9 @@ A browser gives no reason for a failed request, so there `navigator.onLine` deci
 **`storage-failed`.** A call whose time ran out inside an update blamed the storage if updates had taken half of that time. At a load of 400, or in an app that the system has suspended, they do.
 The wait is now counted in ticks of 25 ms that the process received, so a storage is blamed only for time in which the process ran. A test stops its own process for 3 s in the middle of an update.
 A hung storage is still `storage-failed`. So is a sound one whose lock another, starved process holds.
+
+## A cancel that broke another request
+
+`world.TestLeavingACallFreesItsNode…` failed about once in 200 runs, and we first suspected the change for networks without UDP. The earlier code failed too. A trace showed a sound request answered with "cut short".
+When a relay refuses early data, QUIC numbers its streams afresh, and quic-go still lets an old stream send a reset. The phone withheld that only if the stream's reader had already seen the refusal.
+A request that was left at that instant thus reset another, or ended the connection. A reset now waits for the handshake, and is dropped if the data was refused. A first try counted on quic-go to drop it, which it does not for a stream that is written to its end.

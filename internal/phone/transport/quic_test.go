@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -121,6 +122,33 @@ func TestARefusedTicketCostsOnlyTime(t *testing.T) {
 			p.getTicket(before)
 			p.tcpHangs.Store(true)
 			p.try(post(t.Context(), after.URL(outer.Path), bytes.NewReader(question), urgent)).want(t, question)
+		}
+	})
+}
+
+// The next request then gets the number of the first one's stream. The first is left at ever later points of the handshake.
+func TestLeavingARequestAsItsEarlyDataIsRefusedEndsNoOther(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		party := fronttest.NewParty(t)
+		restarted := *party
+		restarted.Keys = fronttest.NewParty(t).Keys
+		before, after := party.Start(t), restarted.Start(t)
+		after.Echo(t)
+		p := newPhone(t, party)
+		for yields := range 200 {
+			p.NetworkChanged()
+			p.getTicket(before)
+			ctx, leave := context.WithCancel(t.Context())
+			sent, question := make(chan struct{}), random(30_000)
+			first := p.start(post(ctx, after.URL(outer.Path), bytes.NewReader(random(100)), Options{Urgent: true, Sent: func() { close(sent) }}))
+			<-sent
+			second := p.start(post(t.Context(), after.URL(outer.Path), bytes.NewReader(question), urgent))
+			for range 20 * yields {
+				runtime.Gosched()
+			}
+			leave()
+			<-first
+			(<-second).want(t, question)
 		}
 	})
 }
