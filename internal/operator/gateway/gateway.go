@@ -173,10 +173,10 @@ const behindAfter = 3 * time.Second
 
 // announce ends a tick, and tells the relays of any change in the gateway's state.
 func (g *gateway) announce(r admit.Reading) {
-	queue, load := g.networkLoad(), r.Load()
-	g.pairs.step(queue, r.Busy)
-	g.seats.upkeep.step(g.pairs.value() > 0, g.underWay.Load())
-	g.limits.divide(g.window.step(queue, g.underWay.Load()))
+	queue, load, open := g.networkLoad(), r.Load(), g.underWay.Load()
+	g.pairs.step(queue, r.Busy, open)
+	g.seats.upkeep.step(g.pairs.value() > 0, open)
+	g.limits.divide(g.window.step(queue, open))
 	if queue >= 1 { // The limits hold a shorter one, and each change of the load costs a packet on every link.
 		load = max(load, queue)
 	}

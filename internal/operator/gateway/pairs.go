@@ -21,17 +21,24 @@ const (
 	// The share of answers in pairs then rises to all within pairsRise. It falls to none over pairsFall, so that
 	// a queue which only pairs have cured comes back slowly.
 	pairsRise, pairsFall = 200 * time.Millisecond, time.Minute
+	// Until it has, it also rises at nearShare of the open requests at which the gateway first became nearly full, and so ahead of
+	// the next queue. That number grows by forget in each tick, since the first queue may have had another cause.
+	nearShare, forget = 0.9, 1e-4
 )
 
 // A pairShare is the share of new answers that nodes are asked to send in pairs.
 type pairShare struct {
 	left atomic.Int64 // the time in which it would fall to none
+	near float64      // open requests; only step uses it
 }
 
 // step ends a tick.
-func (p *pairShare) step(queue, busy float64) {
+func (p *pairShare) step(queue, busy float64, open int64) {
+	if p.near *= 1 + forget; p.left.Load() == 0 {
+		p.near = max(nearShare*float64(open), leastWindow)
+	}
 	change := -admit.Tick
-	if queue >= pairsQueue || busy >= pairsBusy {
+	if queue >= pairsQueue || busy >= pairsBusy || p.left.Load() > 0 && float64(open) > p.near {
 		change = admit.Tick * (pairsFall / pairsRise)
 	}
 	p.left.Store(int64(min(max(time.Duration(p.left.Load())+change, 0), pairsFall)))
