@@ -15,7 +15,9 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -206,5 +208,76 @@ func TestARecallWithNoSignalFailsSoonAndKeepsItsAnswer(t *testing.T) {
 		p.settle()
 		f.Intercept = nil
 		askNamed(t, p.Client, "a", "q", "1")
+	})
+}
+
+func TestARecallGoesToItsSeatsRegion(t *testing.T) {
+	simulateRegions(t, euAndUS, nil, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = numbering(1, 1)
+		p.failRegion(0, refuseConnection)
+		first := askNamed(t, p.Client, "a", "q", "1")
+		p.intercept(nil)
+		p.change(func(st *device.State) { st.Lost = nil })
+		time.Sleep(5 * time.Minute)
+		p.restart()
+		if again := askNamed(t, p.Client, "a", "q", "1"); first.Seat < 10 || again.Pool != first.Pool {
+			t.Errorf("the answer came from %+v, and then from %+v", first.Details, again.Details)
+		}
+	})
+}
+
+func TestARecallLeavesADeadSeat(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = numbering(1, 1)
+		dead := askNamed(t, p.Client, "a", "q", "1").Seat
+		p.rewire(func() {
+			f.Gateway = func(r fabrictest.Request) error {
+				if r.Seat == dead {
+					return problem.SeatUnavailable
+				}
+				return nil
+			}
+		})
+		p.restart()
+		within(t, 3*time.Second, func() { askNamed(t, p.Client, "a", "q", "2") })
+	})
+}
+
+// The node holds the paid envelope and waits for a part whose key has died with the app.
+func TestAnAppThatIsKilledInMidUploadIsAnsweredOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		question := strings.Repeat("photo", 100_000)
+		f.Engine = numbering(1, 1)
+		p.intercept(func(req *http.Request) (*http.Response, error) {
+			if req.ContentLength > 100_000 {
+				return hang(req)
+			}
+			return nil, nil
+		})
+		ctx, kill := context.WithTimeout(blindlot.WithAnswer(t.Context(), "a"), 200*time.Millisecond)
+		defer kill()
+		if _, err := p.Ask(ctx, []byte(question)); err == nil || f.Spent() != 1 {
+			t.Fatalf("got %v, for %d tokens", err, f.Spent())
+		}
+		p.intercept(nil)
+		p.restart()
+		within(t, 5*time.Second, func() { askNamed(t, p.Client, "a", question, "1") })
+		if p.wantRedraws(0); f.Started() != 1 || f.Spent() != 2 {
+			t.Errorf("it ran %d times, for %d tokens", f.Started(), f.Spent())
+		}
+	})
+}
+
+func TestTheLaterOfTwoCallsTakesANamedAnswerOver(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = numbering(10, 1)
+		earlier, err := p.Stream(blindlot.WithAnswer(t.Context(), "a"), []byte("q"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		askNamed(t, p.Client, "a", "q", "1111111111")
+		if got, _, err := read(earlier); !strings.HasPrefix("1111111111", got) || !errors.Is(err, blindlot.Interrupted) || f.Started() != 1 {
+			t.Errorf("the earlier call got %q and %v, and the model ran %d times", got, err, f.Started())
+		}
 	})
 }
