@@ -96,7 +96,7 @@ func TestClientsConvertFilesOnTheDevice(t *testing.T) {
 			t.Parallel()
 			state, echo := t.TempDir(), echoCluster(t)
 			driver := drivers[name].start(t)
-			convertsFiles(t, func(c call) outcome {
+			convertsFiles(t, name != "node", func(c call) outcome {
 				c.Config, c.State = echo.Device, state
 				return driver(c)
 			})
@@ -104,7 +104,7 @@ func TestClientsConvertFilesOnTheDevice(t *testing.T) {
 	}
 }
 
-func convertsFiles(t *testing.T, ask device) {
+func convertsFiles(t *testing.T, decodesSound bool, ask device) {
 	pages := []picture{{size: image.Pt(1500, 2000), red: true, words: true}, {size: image.Pt(2000, 1000), blue: true, words: true}}
 	t.Run("a PDF arrives as its pages, the same each time", func(t *testing.T) {
 		first := ask(call{Chat: "report", Part: pdfPart(inBase64("report.pdf"))})
@@ -124,15 +124,25 @@ func convertsFiles(t *testing.T, ask device) {
 		wantPictures(t, ask(call{Image: url}), upright)
 		wantPictures(t, ask(call{Responses: true, Part: object{"type": "input_image", "image_url": url}}), upright)
 	})
-	t.Run("a voice note arrives as WAV", func(t *testing.T) {
-		note := object{"type": "input_audio", "input_audio": object{"data": inBase64("note.m4a"), "format": "m4a"}}
-		wantSpeech(t, arrived(t, ask(call{Part: note}), "data:"))
-	})
-	t.Run("a voice note for a transcription gets as far as the node", func(t *testing.T) {
-		if got := ask(call{Recording: inBase64("note.m4a")}); got.Code != blindlot.Rejected || !strings.Contains(got.Message, "this model makes no transcriptions") {
-			t.Errorf("got the code %q, %s", got.Code, got.Message)
-		}
-	})
+	note := object{"type": "input_audio", "input_audio": object{"data": inBase64("note.m4a"), "format": "m4a"}}
+	if decodesSound {
+		t.Run("a voice note arrives as WAV", func(t *testing.T) {
+			wantSpeech(t, arrived(t, ask(call{Part: note}), "data:"))
+		})
+		t.Run("a voice note for a transcription gets as far as the node", func(t *testing.T) {
+			if got := ask(call{Recording: inBase64("note.m4a")}); got.Code != blindlot.Rejected || !strings.Contains(got.Message, "this model makes no transcriptions") {
+				t.Errorf("got the code %q, %s", got.Code, got.Message)
+			}
+		})
+	} else {
+		t.Run("a voice note is refused with the formats that would do", func(t *testing.T) {
+			for _, c := range []call{{Part: note}, {Recording: inBase64("note.m4a")}} {
+				if got := ask(c); got.Code != blindlot.Rejected || !strings.Contains(got.Message, "send it as WAV or MP3") {
+					t.Errorf("got the code %q, %s", got.Code, got.Message)
+				}
+			}
+		})
+	}
 
 	playlist := base64.StdEncoding.EncodeToString([]byte("ffconcat version 1.0\nfile note.m4a\n"))
 	for name, c := range map[string]struct {

@@ -34,8 +34,8 @@ func TestWhisperHearsADrugsNameThroughTheFabric(t *testing.T) {
 	t.Cleanup(end)
 	check(t, err)
 
-	// Chromium plays the synthesised speech into its recorder, which writes WebM. The others send the M4A that an iPhone would.
-	for name, then := range map[string]string{"chromium": "record", "node": "", "python": ""} {
+	// Chromium plays the synthesised speech into its recorder, which writes WebM. Python sends the M4A that an iPhone would.
+	for name, then := range map[string]string{"chromium": "record", "python": ""} {
 		t.Run(name, func(t *testing.T) {
 			state := t.TempDir()
 			ask := drivers[name].start(t)

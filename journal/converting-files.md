@@ -40,3 +40,8 @@ In JavaScript a recording is decoded whole before its length is known, since a b
 | The proxy reads the form, and Go's `RoundTrip` does not | The phone had 3 of its 30,000 lines left, and this takes about 120. So Go, Kotlin and Swift apps cannot transcribe yet |
 
 whisper-tiny is a poor listener to espeak's voice. Of five drugs it spelled only insulin rightly, and heard "a sprint", "fantasyland", "Moraphine" and "Ibu Profen". The test says insulin, so it shows that sound arrives whole, and nothing about a model's fitness for patients.
+
+## No recordings under Node.js
+
+We later dropped `@audio/decode`, since installing it brings AAC, AC-3 and DTS decoders under the GPL, and its WebM decoder depends on those too. Under Node.js a recording must now be WAV or MP3, and any other gets an error that says so. Browsers and the wheel convert as before.
+`node-web-audio-api` is under the BSD licence and has the browser's interface, but it takes 51 MB, needs the system's ALSA library, and refused our M4A with "missing moov atom".

@@ -30,6 +30,6 @@ export const codecs: Codecs = {
   },
   async decodeSound(file) {
     const sound = await new OfflineAudioContext(1, 1, sampleRate).decodeAudioData(file.slice().buffer);
-    return { channelData: Array.from({ length: sound.numberOfChannels }, (_, i) => sound.getChannelData(i)), sampleRate };
+    return Array.from({ length: sound.numberOfChannels }, (_, i) => sound.getChannelData(i));
   },
 };

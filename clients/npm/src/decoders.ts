@@ -22,7 +22,8 @@ export interface Codecs {
   startPDFium(): Promise<import("@hyzyla/pdfium").PDFiumLibrary>;
   libheif(): Promise<import("libheif-js/wasm-bundle.js").Libheif>;
   encodeJPEG(pixels: Pixels): Promise<Uint8Array>;
-  decodeSound(file: Bytes): Promise<{ channelData: Float32Array[]; sampleRate: number }>;
+  /** Returns each channel's samples, at sampleRate. */
+  decodeSound(file: Bytes): Promise<Float32Array[]>;
 }
 
 export type Decoder = (file: Bytes, codecs: Codecs) => Promise<Uint8Array[]>;
@@ -93,31 +94,14 @@ function layOnWhite(data: Uint8ClampedArray): void {
 }
 
 export const recording: Decoder = async (file, codecs) => {
-  const { channelData, sampleRate: rate } = await codecs.decodeSound(file);
+  const channelData = await codecs.decodeSound(file);
   const length = channelData[0]?.length ?? 0;
   if (length === 0) throw new Error("the recording has no sound");
-  if (length > rate * 60 * maxMinutes) throw new BlindlotError("too-large", `a recording may last ${String(maxMinutes)} minutes`);
+  if (length > sampleRate * 60 * maxMinutes) throw new BlindlotError("too-large", `a recording may last ${String(maxMinutes)} minutes`);
   const mono = new Float32Array(length);
   for (const channel of channelData) channel.forEach((sample, i) => (mono[i] = (mono[i] ?? 0) + sample / channelData.length));
-  return [wav(rate === sampleRate ? mono : resample(mono, rate))];
+  return [wav(mono)];
 };
-
-/** Resamples with a Lanczos filter, which first takes out what is too high for the new rate. */
-function resample(samples: Float32Array, rate: number): Float32Array {
-  const [lobes, stepsInALobe] = [8, 512];
-  const sinc = (x: number) => (x === 0 ? 1 : Math.sin(Math.PI * x) / (Math.PI * x));
-  const filter = Float32Array.from({ length: lobes * stepsInALobe }, (_, i) => sinc(i / stepsInALobe) * sinc(i / stepsInALobe / lobes));
-  const step = rate / sampleRate;
-  const lobe = Math.max(step, 1);
-  return new Float32Array(Math.floor(samples.length / step)).map((_, i) => {
-    const centre = i * step;
-    let sum = 0;
-    for (let at = Math.max(0, Math.ceil(centre - lobes * lobe)); at < Math.min(samples.length, centre + lobes * lobe); at++) {
-      sum += (samples[at] ?? 0) * (filter[Math.round((Math.abs(at - centre) / lobe) * stepsInALobe)] ?? 0);
-    }
-    return sum / lobe;
-  });
-}
 
 /** Returns a WAV of one channel, with 16 bits to a sample. */
 function wav(samples: Float32Array): Uint8Array {

@@ -1,4 +1,5 @@
 import { type Codecs, jpegQuality, missing } from "./decoders.js";
+import { BlindlotError } from "./errors.js";
 
 async function importPDFium() {
   try {
@@ -24,18 +25,10 @@ async function importJPEG() {
   }
 }
 
-async function importSound() {
-  try {
-    return await import("@audio/decode");
-  } catch (cause) {
-    throw missing("@audio/decode", cause);
-  }
-}
-
-/** Node.js has no decoders of its own, so each comes from an optional package. */
+/** Node.js has no decoders of its own, so each comes from an optional package. Those for recordings bring code under the GPL, which an app could not ship. */
 export const codecs: Codecs = {
   startPDFium: async () => (await importPDFium()).PDFiumLibrary.init(),
   libheif: async () => (await importLibheif()).default,
   encodeJPEG: async (pixels) => (await importJPEG()).default.encode(pixels, jpegQuality).data,
-  decodeSound: async (file) => (await importSound()).default(file),
+  decodeSound: () => Promise.reject(new BlindlotError("rejected", "this recording cannot be converted under Node.js: send it as WAV or MP3")),
 };
