@@ -46,7 +46,7 @@ export async function play(call) {
     const content = call.part ? [call.part] : call.image ? [{ type: "text", text: call.text }, { type: "image_url", image_url: { url: call.image } }] : call.text;
     const request = { model: "any", messages: [{ role: "user", content }], stream: call.stream };
     const deadline = new AbortController();
-    const headers = { ...chatHeaders(call.chat), ...answerHeaders(call.answer) };
+    const headers = { ...chatHeaders(call.chat), ...answerHeaders(call.answer ?? "") };
     const { data, request_id } = await sdk.chat.completions.create(request, { headers, signal: deadline.signal }).withResponse();
     if (!call.stream) text = data.choices[0].message.content;
     for await (const chunk of call.stream ? data : []) {
