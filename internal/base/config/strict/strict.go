@@ -53,7 +53,7 @@ func Decode(name string, data []byte, v any) error {
 		if errors.Is(err, json.ErrUnknownName) {
 			return fmt.Errorf("unknown key %q", key)
 		}
-		return fmt.Errorf("key %q: %w", key, cmp.Or(wrong.Err, fmt.Errorf("want a %v", wrong.GoType)))
+		return fmt.Errorf("key %q: %w", key, cmp.Or(wrong.Err, fmt.Errorf("want the type %v", wrong.GoType)))
 	})
 }
 
