@@ -102,7 +102,7 @@ func (n *Node) Health() launch.Health {
 	if t, ok := n.engine.(Timed); ok {
 		health.Speed = t.Speed()
 	}
-	health.Speed.Late = n.wheel.Late()
+	health.Speed.Late, health.Speed.Untimed = n.wheel.Late(), !n.wheel.Timed()
 	if w, ok := n.engine.(Watcher); ok {
 		// The operator knows when each question ran, so a model's counts come only in batches.
 		e := w.Health()

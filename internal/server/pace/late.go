@@ -20,9 +20,10 @@ const (
 	probeGap = 50 * time.Millisecond
 )
 
-// A meter measures how late a wheel's ticks begin. Only the wheel's goroutine may use it, but for reported.
+// A meter measures how late a wheel's ticks begin. Only the wheel's goroutine may use it, but for reported and timed.
 type meter struct {
 	reported atomic.Int64
+	timed    atomic.Bool
 
 	// cpu is the process's CPU time as it was at cpuAt.
 	cpu   time.Duration
@@ -40,6 +41,9 @@ type meter struct {
 // It leaves out the process's own work, which its users choose. What is left is time in which the machine did not run the process.
 func (w *Wheel) Late() time.Duration { return time.Duration(w.late.reported.Load()) }
 
+// Timed reports whether the wheel has had enough ticks for Late to be above zero.
+func (w *Wheel) Timed() bool { return w.late.timed.Load() }
+
 // note takes a tick that was due at a time. cpu may be nil.
 func (l *meter) note(due, now time.Time, cpu func() time.Duration) {
 	late := now.Sub(due)
@@ -56,6 +60,9 @@ func (l *meter) note(due, now time.Time, cpu func() time.Duration) {
 	}
 	l.rounds[l.next], l.next = l.worst, (l.next+1)%keptRounds
 	l.ticks, l.worst = 0, 0
+	if l.next > keptRounds/2 {
+		l.timed.Store(true)
+	}
 
 	rounds := l.rounds
 	slices.Sort(rounds[:])

@@ -53,6 +53,19 @@ func tickFor(w *Wheel, d time.Duration, work func()) {
 	time.Sleep(d + time.Second)
 }
 
+func TestAWheelIsTimedOnlyOnceItCouldBeFoundLate(t *testing.T) {
+	var w Wheel
+	for now := time.Now(); w.Late() == 0; now = now.Add(150 * time.Millisecond) {
+		if w.Timed() {
+			t.Fatal("a late wheel is timed, and reports no lateness")
+		}
+		w.late.note(now.Add(-50*time.Millisecond), now, nil)
+	}
+	if !w.Timed() {
+		t.Error("it is late, and not timed")
+	}
+}
+
 func TestALateWheelGoesOnMeasuringWhileIdleUntilItIsOnTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, timer := stutteringWheel(true)

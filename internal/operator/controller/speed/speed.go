@@ -42,11 +42,17 @@ func Judge(peers []Reading) []float64 {
 	return slowness
 }
 
+// judgePacing leaves out the peers that have yet to time themselves, unless the pool is so idle that too few are left.
+// Where all nodes are late, the first of them to find that out would otherwise seem the only slow ones.
 func judgePacing(peers []Reading, slowness []float64) {
 	if len(peers) < leastPeers || !slices.ContainsFunc(peers, func(r Reading) bool { return r.Late >= leastLate }) {
 		return
 	}
-	late := sorted(peers, func(r Reading) float64 { return float64(r.Late) })
+	timed := slices.DeleteFunc(slices.Clone(peers), func(r Reading) bool { return r.Untimed })
+	if len(timed) < leastPeers {
+		timed = peers
+	}
+	late := sorted(timed, func(r Reading) float64 { return float64(r.Late) })
 	limit := max(float64(leastLate), lateFactor*late.at(0.5), outlierFactor*late.at(0.9))
 	mostOpen := aimFactor*sorted(peers, func(r Reading) float64 { return r.Open }).at(0.5) + chanceOpen
 	for i, r := range peers {

@@ -23,22 +23,25 @@ func TestPacing(t *testing.T) {
 	late := func(ms int, open float64) Reading {
 		return Reading{launch.Speed{Late: time.Duration(ms) * time.Millisecond}, open}
 	}
+	untimed := Reading{Speed: launch.Speed{Untimed: true}}
 	for name, c := range map[string]struct {
 		odd, usual   Reading
 		odds, others int
 		slow         bool
 	}{
-		"a seat that stutters":           {late(28, 70), late(0, 70), 2, 98, true},
-		"one in an idle pool":            {late(28, 6), late(0, 0), 2, 98, true},
-		"a whole host":                   {late(28, 70), late(3, 70), 8, 92, true},
-		"a seat that is a little late":   {late(9, 70), late(0, 70), 2, 98, false},
-		"an overloaded fleet":            {late(60, 70), late(20, 70), 2, 98, false},
-		"a seat at which phones aim":     {late(28, 160), late(0, 70), 2, 98, false},
-		"a whole zone":                   {late(28, 70), late(0, 70), 33, 67, false},
-		"a seat that has hardly a peer":  {late(28, 70), late(0, 70), 1, 5, false},
-		"a report that makes no sense":   {late(-50, -3), late(0, 70), 2, 98, false},
-		"nodes that report nothing":      {Reading{}, Reading{}, 2, 98, false},
-		"a pool with no seat to compare": {Reading{}, Reading{}, 0, 0, false},
+		"a seat that stutters":              {late(28, 70), late(0, 70), 2, 98, true},
+		"one in an idle pool":               {late(28, 6), late(0, 0), 2, 98, true},
+		"the first to time themselves":      {late(28, 1), untimed, 10, 190, false},
+		"one in a pool that was never used": {late(28, 1), untimed, 2, 98, true},
+		"a whole host":                      {late(28, 70), late(3, 70), 8, 92, true},
+		"a seat that is a little late":      {late(9, 70), late(0, 70), 2, 98, false},
+		"an overloaded fleet":               {late(60, 70), late(20, 70), 2, 98, false},
+		"a seat at which phones aim":        {late(28, 160), late(0, 70), 2, 98, false},
+		"a whole zone":                      {late(28, 70), late(0, 70), 33, 67, false},
+		"a seat that has hardly a peer":     {late(28, 70), late(0, 70), 1, 5, false},
+		"a report that makes no sense":      {late(-50, -3), late(0, 70), 2, 98, false},
+		"nodes that report nothing":         {Reading{}, Reading{}, 2, 98, false},
+		"a pool with no seat to compare":    {Reading{}, Reading{}, 0, 0, false},
 	} {
 		got := slowOnes(slices.Concat(slices.Repeat([]Reading{c.odd}, c.odds), slices.Repeat([]Reading{c.usual}, c.others)))
 		if c.slow && (len(got) != c.odds || got[c.odds-1] != c.odds-1) || !c.slow && got != nil {
