@@ -52,3 +52,9 @@ A seat gets one return for each approval, or moves to and fro could put off the 
 
 Green needed only fresh cosignatures, which deputies supply while the log is down. It now also needs a relay's word that it hears the log, and an outage is stored until a relay ends it.
 The log shows no cosignature short of a quorum, so the monitor can blame the witnesses but cannot say which. With every gateway frozen, the controller held no seat to be unreached, since nobody reported. It now marks the manifest after 30 s without a report.
+
+## What a run showed
+
+One seat of 20 got a release that fails half of all questions, and 700 named chats followed. `status` gave 11 answered and 21 failed, beside 512 and 0, with its alert.
+`ReleaseFailing` fired in a real Prometheus 97 s after the first question, and the page was still green over ten minutes later.
+An earlier run shared its one core with another fleet. Its log stopped for three minutes, and the monitor said so and kept the line. Unnamed chats all go to one seat, so a trial's load must name its chats.
