@@ -217,6 +217,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [half-scale](half-scale.md): Half scale, with each role on its own hosts
 - [growth](growth.md): Open streams and uploads
 - [open-answers-window](open-answers-window.md): A window on a gateway's open answers
+- [credit-and-pairs](credit-and-pairs.md): Credit at the relays, two chunks to a datagram, and evictions of live seats
 - [sittings](sittings.md): A zone cut, and twice the peak: the runs on many hosts
 - [full-scale](full-scale.md): The full scale
 - [separate-machines](separate-machines.md): Runs on separate machines

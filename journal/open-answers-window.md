@@ -3,7 +3,7 @@
 ## The problem
 
 [The zone cut's rehearsal](sittings.md#the-zone-cut-on-one-machine) leaves two gateways 125% of the packets that each had. They answered 58% of the load behind a queue of seconds, and sound seats were taken out.
-**The queue is now short, but the rehearsal still fails.** This entry has what we traced, and every run.
+**The queue is now short, but the rehearsal still fails.** This entry has what we traced, and every run. [Credit and pairs](credit-and-pairs.md) have since replaced the window's refusals.
 
 ## The roofline
 
