@@ -27,7 +27,7 @@ The bytes are from single runs on another guest, with IP headers. There reads we
 | The same for a phone of `3c689641`, so with no phrases | 6.6; 6.9 | 12.9; 13.3 | 136; 159 |
 | The first of those two, with `stream_interval` 8 too | 4.7; 4.6 | 10.3; 10.8 | |
 
-So the aims of 0.2 for the node and 0.3 for all three are just missed, at 0.23 and 0.34, and the last row would meet them. Its gain is the kernel's, which frees a buffer for each event that the node reads.
+So the aims of 0.2 for the node and 0.3 for all three were just missed there, at 0.23 and 0.34, and the last row would meet them. Its gain is the kernel's, which frees a buffer for each event that the node reads.
 In a profile a third of that was waking the mock, since Go's poller waits for room on every socket.
 
 **The node reads once a tick, and joins.** It wrote *phrases* too, which are control bytes for an event's frame, [until an audit of sizes](#sizes-by-construction). It does not send `stream_interval`:
@@ -131,10 +131,47 @@ On the quiet guest that is 61 ms against 76, so **the aim of half is missed** fo
 What is left is about twelve sleeps a tick: a packet passes through quic-go's three goroutines, the client's two and the app's, and Go's monitor thread polls meanwhile. Each is costly on a virtual machine.
 Halving that takes a phone with one loop, or a slower pace. In the npm package a third of the time was V8 compiling in the background.
 
+### Fewer wake-ups
+
+In a profile of the Go client a quarter of the time was Go's monitor thread, which any ordinary system call wakes. These ran side by side on a very busy guest, one run each:
+
+| 800 tokens: ms, and times that a thread slept | Go | The proxy |
+|---|---|---|
+| `3c689641` | 84; 1,604 | 90; 1,823 |
+| Before these changes | 85; 1,440 | 93; 1,606 |
+| + datagrams read and written by raw system calls | 73; 857 | 87; 1,486 |
+| + one processor, for the proxy | | 71; 1,090 |
+| + the proxy's own writes raw too, and events parsed only on demand. A later run, in which `3c689641` took 85 and 84 | 71; 880 | 57; 611 |
+
+The proxy goes to one processor a second after its last request came, so no first token waits for that. The raw calls are package `direct`, which the proxy and the bindings for Kotlin and Swift link, and which does nothing but on Linux and Android.
+**The root Go package does not link it,** since its 56 lines would take that front over the phone's limit. It would gain about 15%. No Android device was timed.
+
+Half is still missed, at 0.62 for the proxy. It sleeps six times a tick, and its profile is flat: 29% in the scheduler and its poll, 24% in quic-go's loop, and 17% in its three system calls.
+A tick costs 0.4 ms, since every cache is cold after 150 ms. Only fewer ticks would halve that, and the pace is the user's wait.
+
+## Where the node's time goes now
+
+On four cores of a busy guest the node takes 0.29 of the last release's CPU, and the three roles 0.40, where a quiet guest gave 0.23 and 0.34. The larger chunks are not the cause: one run there had 7.9 and 13.4 ms just before them, and one 7.5 and 13.0 just after.
+
+| Of the node's 7.4 ms | Share |
+|---|---|
+| The kernel's read of 800 events, each a buffer of its own. Over a quarter of that wakes the mock, whose poller waits for room | 34% |
+| The rest of reading: HTTP's chunks, the timer, and the check for a hang-up | 12% |
+| Parsing, joining and writing events | 17% |
+| The tick: sealing and sending | 14% |
+| The question, the scheduler and the collector | 23% |
+
+The kernel's part alone is 0.10 of the last release, so 0.06 is out of reach while the server writes an event a token. The floors of all three roles come to 0.22.
+Reaching 0.2 would take a third off the node, and no other item is over a sixth. `stream_interval` remains the one thing that meets both aims, and still loses for the waits above.
+
 ## Tools and photos
 
 Twenty strict tools cost the node 28 ms, where `3c689641` took 9, since [it now writes vLLM's grammar](vllm-gets-the-nodes-grammar.md). Half of that went to the states of objects with optional properties.
 Keys made without package `fmt`, lists in place of small maps, and looking a rule up before making its closures cut `BenchmarkTwentyTools` from 24 ms to 14, and from 5.1 MB of garbage to 2.9. An open answer keeps 400 KB for its tools, where it kept 690.
 The grammar has the same size. The rest is spread over four readings of each schema and the grammar's 54 KB. A cache shared by chats would remove it, and would let one chat confirm a guess at another's tools.
+
+A second pass cut its allocations from 61,600 to 38,900. An object's states share one scratch, a property's values and its piece of grammar are found once, and the check reads each schema once.
+In single runs the node's CPU for such a chat fell from 14.9 ms to 12.2, against 3 with no tools. The first token is now 13.7 to 18.1 ms behind the bare server's, so **the aim of 15 is met in one run of three.** The 29 to 34 ms before were from busier cores: the old code gave 19.7 on these.
+What is left is the grammar's 640 states, at a third, and three readings of each schema, at a quarter. Fewer states would let a model repeat a property. A real vLLM then compiles that grammar for 290 ms, which dwarfs all this.
 
 A JPEG of 270 KB took 6.6 ms to check. A table of 10 bits and a loop that keeps its word in a register take 4.0. Each turn still checks the chat's photos again.

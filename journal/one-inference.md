@@ -31,7 +31,7 @@ These are medians of 100 first tokens, in ms over the bare mock's 31 to 35, on t
 
 `make e2e-vllm` counts the real server's prompt tokens beside five shapes of chat, and finds none but the chat's own.
 
-**With 20 tools the target is missed.** The node takes 18 to 20 ms of CPU there, against 3 without tools. About 12 ms check the schemas and write 54 KB of grammar, which has a rule for each set of optional properties that may have come.
+**With 20 tools the target was missed,** and [is now missed narrowly](answers-by-the-tick.md#tools-and-photos). The node takes 18 to 20 ms of CPU there, against 3 without tools. About 12 ms check the schemas and write 54 KB of grammar, which has a rule for each set of optional properties that may have come.
 That must be done before the request. A cache across chats would let one phone time another's tools, and a smaller grammar would let a model repeat a property. By proportion, about five such tools fit the target.
 The mock compiles no grammar. A real vLLM does, for each turn, and that dwarfs the node's part: xgrammar took 420 ms of CPU for these tools, and 350 for one, with 49,152 tokens.
 About 135 ms of that were the 128 places of the indent's `[ \t]{0,128}`, so it is now counted in eights, which allows the same texts. These are ms of CPU for one required call:
