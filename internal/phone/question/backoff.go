@@ -85,7 +85,7 @@ func (m *Machine) pause(now time.Time, f Facts, relay string, fault Fault) {
 		return
 	}
 	wait := m.jitter(m.doubled(b.failures - quickTries))
-	if f.Strained && fault.Cause != Overloaded {
+	if f.Strained && fault.Cause != Overloaded && fault.Cause != PartMissing { // A node that waits for a part shows that there is no outage.
 		wait *= strainedPauses
 	}
 	if fault.Cause == Shard || fault.Expired || fault.Outage || f.EmptyWallet && m.token == noToken && fault.Cause == Path {

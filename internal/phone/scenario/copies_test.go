@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // Relays that are late, silent, overloaded or cut at any step make two deliveries of a question overlap in every order.
@@ -100,6 +102,38 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 		}
 		if p.count(client.Paid) > 0 || p.state().Draws.Budget != draw.MaxBudget {
 			t.Errorf("%d redraws were paid for", p.count(client.Paid))
+		}
+	})
+}
+
+func TestAPhoneThatHasMetOverloadDoesNotLeaveANodeWaitingForItsPart(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		preparedOverLink(p, f)
+		var mu sync.Mutex
+		var last time.Time
+		var longest time.Duration
+		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if req.ContentLength > 100_000 {
+				return hang(req)
+			} else if !isMessage(req) {
+				return nil, nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if last.IsZero() {
+				last = time.Now()
+				return overloaded(0), nil
+			}
+			longest, last = max(longest, time.Since(last)), time.Now()
+			return nil, nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+		defer cancel()
+		_, err := p.Ask(ctx, []byte(strings.Repeat("photo", 30_000)))
+		mu.Lock()
+		defer mu.Unlock()
+		if longest = max(longest, time.Since(last)); longest >= timing.ReaderWait/2 {
+			t.Errorf("it sent its node nothing for %v, and ended with %v", longest, err)
 		}
 	})
 }
