@@ -45,6 +45,23 @@ In `model.json` 1.6% of new messages are over 32 KiB, so they are the p99. The r
 
 So the floor of a turn of 40 to 60 KB on this link is the target itself, 35 ms, before any CPU. An app that wants less can send the draft ahead with `PrepareDraft`.
 
+On real processes, `model.json` cut to 15 chats a second on the cellular link alone gave later turns a p99 of 45 ms, in one run on four cores whose control had a p99 of 10 ms.
+
+### At 4,000 questions a second
+
+`cuts.py mobile:4000:200:30` ran three times in turn on a quiet guest with 32 cores, before and after the changes above and those under [After a break](#after-a-break).
+
+| | `6149eac7` | `e934afb0` |
+|---|---|---|
+| Warm p99 on the cellular link, ms, where 150 is asked | 354; 222; 211 | **261; 179; 199** |
+| Questions that failed, of 114,742 | 10; 5; 5 | 1; 0; 0 |
+| A relay's CPU an answer, µs | 1,763; 1,696; 1,709 | 1,676; 1,636; 1,648 |
+| Time stolen, % | 5.7; 2.2; 0.5 | 2.4; 0.8; 1.2 |
+
+So the earlier start of TLS costs a busy relay nothing that we could see. We do not know which change ended the failures, and the gain in the wait is within what stolen time can explain.
+The slowest questions came in bunches of one instant, at many seats, and were mostly late before their first envelope. The cores were 80% busy, and some thread waited for one 47% of the time.
+We read that as a queue for CPU among phones and servers, and not as round trips, since the same row is 81 ms at `small` on a quiet machine.
+
 ## After a break
 
 Soaks had shown answers 14 s after a broken shard's return, where 10 is promised. We had blamed a silent issuer, and 18 stories with one had shown nothing.
@@ -59,6 +76,7 @@ This time 100 phones of five kinds asked during an outage of 12 s. Each cell has
 The issuer was innocent. For 30 s after a refusal a phone makes its pauses four times as long, up to 12 s, so that questions which gather in an outage do not keep servers overloaded. That fits the soaks' untraced pauses of 5 s.
 A question that the ledger or the issuers fail now pauses for 1.5 to 2.5 s at most. The longest of 800 such waits was then 8.2 s.
 The cost is that such a phone asks four times as often in a long outage of the ledger, which is as often as any other does. Other failures keep the long pauses.
+The same long pauses followed a node's word that it lacks a part. That made `TestUnsteadyRelaysCostOnlyTime` fail 23 runs of 150, and without them it passed 84 of 84.
 A shared client with over eight waiting questions still spaces them, so its questions can take longer.
 
 ## Errors that need evidence
