@@ -42,7 +42,8 @@ func (r *run) stutter(step Step) {
 	for end := r.now() + time.Duration(step.For); r.now() < end; time.Sleep(2 * time.Second) {
 		status, err := r.Operator.Status(r.Desk(time.Second))
 		if resting := status.Absent(api.Resting); err == nil && len(resting) > 0 {
-			if rested++; len(resting) > 1 || !slices.Contains(spec.Seats, uint32(resting[0])) || 100*status.Live < 97*largeSeats {
+			pool := largeSeats - len(status.Absent(api.Retired)) // A retired seat has left the roster, of which phones need 97%.
+			if rested++; len(resting) > 1 || !slices.Contains(spec.Seats, uint32(resting[0])) || 100*status.Live < 97*pool {
 				r.T.Errorf("seats %v stutter, and seats %v rest while %d are live", spec.Seats, resting, status.Live)
 			}
 		}
