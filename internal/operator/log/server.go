@@ -25,6 +25,8 @@ import (
 const (
 	longPoll    = time.Second
 	staleHeader = "Blindlot-Stale"
+	// leadsHeader is set by the leader, so that platforms' mirrors leave it to its other work.
+	leadsHeader = "Blindlot-Leads"
 	// pendingHeader is set while the replica holds entries beyond its checkpoint.
 	pendingHeader = "Blindlot-Pending"
 	// unconfirmedHeader is set beside staleHeader if the replica has a leader, and lacks only the witnesses' word.
@@ -107,6 +109,9 @@ func (r *replica) serveCheckpoint(w http.ResponseWriter, req *http.Request) erro
 	case !v.confirmed():
 		w.Header().Set(staleHeader, "1")
 		w.Header().Set(unconfirmedHeader, "1")
+	}
+	if v.Leader == r.id {
+		w.Header().Set(leadsHeader, "1")
 	}
 	if v.tree.Size() > v.cosigned {
 		w.Header().Set(pendingHeader, "1")

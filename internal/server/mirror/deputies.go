@@ -19,6 +19,8 @@ import (
 
 const (
 	staleHeader = "Blindlot-Stale"
+	// leadsHeader marks the reply of the log's leader.
+	leadsHeader = "Blindlot-Leads"
 	// vouchedHeader marks a current deputy's reply. It gives the age of Mirror.vouched in milliseconds.
 	vouchedHeader = "Blindlot-Vouched-Ms"
 	// HeardHeader gives the witnesses' time, in Unix seconds, when a deputy last heard the log. A peer that has lost its disk goes by it.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,31 +81,16 @@ func (f roundTrip) RoundTrip(r *http.Request) (*http.Response, error) { return f
 
 func TestASparingMirrorAsksNoDeputyInAnElection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fleet, asked, down := viewtest.NewFleet(10, time.Now()), atomic.Int64{}, atomic.Bool{}
-		log, dir := fleet.Log.Handler(time.Now), t.TempDir()
-		cfg := mirror.Config{TrustRoot: config.Path(filepath.Join(dir, "root.json")), Deputies: []serve.Endpoint{{Addr: "issuer:1"}}}
-		cfg.Logs = []serve.Endpoint{{Addr: "log:1"}, {Addr: "log:2"}, {Addr: "log:3"}}
-		configfile.Save(string(cfg.TrustRoot), fleet.Root)
-		client := &http.Client{Transport: roundTrip(func(r *http.Request) (*http.Response, error) {
-			if down.Load() {
-				return nil, errors.New("no leader")
-			}
-			reply := httptest.NewRecorder()
-			log.ServeHTTP(reply, r)
-			resp := reply.Result()
-			resp.Header.Set("ETag", time.Now().String()) // as fresh cosignatures change it
-			return resp, nil
-		})}
-		env := serve.NewEnv("platform")
-		env.Log = slog.New(slog.DiscardHandler)
-		m, err := mirror.NewSparingWith(cfg, client, &http.Client{Transport: roundTrip(func(*http.Request) (*http.Response, error) {
+		asked, down := atomic.Int64{}, atomic.Bool{}
+		m := followMock(t, func(*http.Request) (*http.Response, error) {
 			asked.Add(1)
 			return nil, errors.New("no deputy")
-		})}, config.Path(dir), env)
-		if err != nil {
-			t.Fatal(err)
-		}
-		go m.Run(t.Context())
+		}, func(*http.Request, http.Header) error {
+			if down.Load() {
+				return errors.New("no leader")
+			}
+			return nil
+		})
 		for range 10 {
 			time.Sleep(30 * time.Second)
 			down.Store(true)
@@ -119,4 +105,54 @@ func TestASparingMirrorAsksNoDeputyInAnElection(t *testing.T) {
 			t.Error("in a long one it asked none")
 		}
 	})
+}
+
+func TestASparingMirrorLeavesTheLeaderToItsOtherWork(t *testing.T) {
+	for leader := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			var toLeader, toOthers atomic.Int64
+			followMock(t, nil, func(r *http.Request, reply http.Header) error {
+				if r.URL.Port() == strconv.Itoa(1+leader) {
+					reply.Set("Blindlot-Leads", "1")
+				}
+				if r.URL.Path == "/log/checkpoint" && reply.Get("Blindlot-Leads") != "" {
+					toLeader.Add(1)
+				} else {
+					toOthers.Add(1)
+				}
+				return nil
+			})
+			if time.Sleep(5 * time.Minute); toLeader.Load() > 1 || toOthers.Load() < 14 {
+				t.Errorf("it asked the leader %d times, and the others %d", toLeader.Load(), toOthers.Load())
+			}
+		})
+	}
+}
+
+// followMock runs a platform's mirror of three replicas in memory. meddle may change each reply, or fail the request.
+func followMock(t *testing.T, deputy roundTrip, meddle func(*http.Request, http.Header) error) *mirror.Mirror {
+	fleet, dir := viewtest.NewFleet(10, time.Now()), t.TempDir()
+	cfg := mirror.Config{TrustRoot: config.Path(filepath.Join(dir, "root.json")), Deputies: []serve.Endpoint{{Addr: "issuer:1"}}}
+	cfg.Logs = []serve.Endpoint{{Addr: "log:1"}, {Addr: "log:2"}, {Addr: "log:3"}}
+	configfile.Save(string(cfg.TrustRoot), fleet.Root)
+	log := roundTrip(func(r *http.Request) (*http.Response, error) {
+		reply := httptest.NewRecorder()
+		fleet.Log.Handler(time.Now).ServeHTTP(reply, r)
+		resp := reply.Result()
+		resp.Header.Set("ETag", time.Now().String()) // as fresh cosignatures change it
+		if err := meddle(r, resp.Header); err != nil {
+			return nil, errors.Join(err, resp.Body.Close())
+		}
+		return resp, nil
+	})
+	env := serve.NewEnv("platform")
+	env.Log = slog.New(slog.DiscardHandler)
+	m, err := mirror.NewSparingWith(cfg, &http.Client{Transport: log}, &http.Client{Transport: deputy}, config.Path(dir), env)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { m.Run(t.Context()) })
+	return m
 }

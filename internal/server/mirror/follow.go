@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"slices"
 	"time"
@@ -33,9 +34,8 @@ func (m *Mirror) follow(ctx context.Context, replica tiles.Client) {
 	var etag string
 	var warned time.Time
 	for ctx.Err() == nil {
-		var err error
-		etag, _, err = m.poll(ctx, replica, etag)
-		if err != nil && ctx.Err() == nil {
+		header, _, err := m.poll(ctx, replica, etag)
+		if etag = header.Get("ETag"); err != nil && ctx.Err() == nil {
 			warned = m.warn(replica, err, warned)
 			_ = sleep.For(ctx, retryDelay)
 		}
@@ -79,18 +79,19 @@ func (m *Mirror) needsDeputy(failingSince time.Time) bool {
 	return time.Since(failingSince) > sparingGap || s != nil && m.env.Now().Sub(s.Time()) > s.Root().ManifestAge()
 }
 
-// followSparingly keeps to one replica for as long as that one has a leader.
+// followSparingly keeps to one replica for as long as that one has a leader, and is not the leader itself.
 // Once every replica has failed it in turn, and it needs a deputy, it also asks one after each try.
 func (m *Mirror) followSparingly(ctx context.Context) {
 	var warned, failingSince time.Time
 	failures, deputy := 0, rand.N(1<<16)
 	for i, retry := rand.N(len(m.logs.Load().replicas)), retryDelay; ctx.Err() == nil; {
 		logs := m.logs.Load()
+		leads := false
 		ask := func(server tiles.Client) bool {
 			try, cancel := context.WithTimeout(ctx, sparingPatience+retry)
 			defer cancel()
-			_, live, err := m.poll(try, server, "")
-			if err != nil && ctx.Err() == nil {
+			header, live, err := m.poll(try, server, "")
+			if leads = header.Get(leadsHeader) != ""; err != nil && ctx.Err() == nil {
 				warned = m.warn(server, err, warned)
 			}
 			return live
@@ -100,7 +101,9 @@ func (m *Mirror) followSparingly(ctx context.Context) {
 		}
 		live := ask(logs.replicas[i%len(logs.replicas)]) && !m.logStands()
 		if live {
-			failures = 0
+			if failures = 0; leads {
+				i += 1 + rand.N(max(len(logs.replicas)-1, 1))
+			}
 		} else if i, failures = i+1, failures+1; failures >= len(logs.replicas) && m.needsDeputy(failingSince) && len(logs.deputies) > 0 {
 			if live = ask(logs.deputies[deputy%len(logs.deputies)]); !live {
 				deputy++
@@ -167,8 +170,8 @@ func (m *Mirror) pollAll(ctx context.Context) error {
 }
 
 // poll waits for a replica's checkpoint to differ from the one with that ETag,
-// for up to a second, and adopts it. live says that the reply confirms the view.
-func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (next string, live bool, err error) {
+// for up to a second, and adopts it. It returns the header, or nil if it fails. live says that the reply confirms the view.
+func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (_ http.Header, live bool, err error) {
 	path := "checkpoint"
 	if etag != "" {
 		path += "?wait=" + url.QueryEscape(etag)
@@ -176,20 +179,21 @@ func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (n
 	held, sent := m.state.Load().edge.Size, time.Now()
 	header, note, err := replica.Get(ctx, path, checkpoint.MaxNoteSize)
 	if err != nil {
-		return "", false, err
+		return nil, false, err
 	}
-	if next = header.Get("ETag"); next == "" {
-		return "", false, errors.New("the checkpoint has no ETag")
+	next := header.Get("ETag")
+	if next == "" {
+		return nil, false, errors.New("the checkpoint has no ETag")
 	}
 	n, err := checkpoint.ParseNote(note)
 	if err != nil {
-		return "", false, err
+		return nil, false, err
 	}
 	// A server that lacks what the mirror held before it asked is behind, whatever it says.
 	live = header.Get(staleHeader) == "" && n.Size >= held
 	if next != etag {
 		if err := m.adopt(ctx, supplierAt(ctx, replica), n, live); err != nil {
-			return "", false, err
+			return nil, false, err
 		}
 	}
 	// The time of sending, not of the reply: this process may have been paused
@@ -197,7 +201,7 @@ func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (n
 	if live {
 		m.confirm(sent, header, m.leadOver(n.Cosigned))
 	}
-	return next, live, nil
+	return header, live, nil
 }
 
 // A supplier gives the tiles and entries under a checkpoint, which need not be the right ones.
