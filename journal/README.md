@@ -146,6 +146,7 @@ So are its paths and the names of its tests: older entries come from before the 
 
 - [controller](controller.md): Where the controller lives, and what it stores
 - [sessions](sessions.md): Ten thousand platforms on one core
+- [starved-replicas](starved-replicas.md): A log replica that is short of CPU
 - [standby-connections](standby-connections.md): A new leader for 10,000 platforms
 - [liveness](liveness.md): Who is live: ask the gateways
 - [lost-majority](lost-majority.md): When most of the fleet dies

@@ -37,7 +37,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Long chats fill a seat, or hold others | None. `balance.NoUserClosesASeatToOthers` shows what is mended | [A node cannot tell one user's chats from many users'](filling-the-gpus.md#one-user-against-a-seat) |
 | Embeddings wait for chats | `model.TextsThatAreKeptApartEachWaitForAChat` | [The cost of a fix](bugs/pooled-vectors-lose-text.md) |
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
-| 10,000 platforms | `log.AStarvedReplicaGoesOnStartingHandshakes`, which shows the cause and not the elections | [Not fixed](sessions.md#what-is-left) |
 | One machine's connections | **None.** It is from reading | [Not tried](sessions.md#what-is-left) |
 | A misjudged slow seat | None for schemas, which need a real GPU, or for a busy core. `model.TestStepsThatReadAUsersPromptAreNotTimed` is an ordinary test that shows the untimed GPU | [The cost of a fix](slow-seats.md#what-a-second-reader-found) |
 | No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |

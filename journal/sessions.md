@@ -112,6 +112,8 @@ Runs that failed:
 
 ## What is left
 
+[A later entry](starved-replicas.md) ends the second item and explains the fourth.
+
 - **One machine may open any number of connections to a replica,** as sessions or over HTTP/2, and each can hold megabytes. A bound on sessions alone would not end that.
 - **A replica that has just restarted knows little.** It takes 250 handshakes a second, so 10,000 platforms need 45 s. If it must lead meanwhile, it evicts nobody that gateways reach, and has them doubt 64 seats at a time.
   It starts those handshakes however starved it is, which is the open bug `AStarvedReplicaGoesOnStartingHandshakes`.
