@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/periodic"
+	"larchmere.example/blindlot/internal/server/hop"
 )
 
 const (
@@ -22,6 +23,9 @@ const (
 	awayToll, abroadToll = 2 * time.Millisecond, 2 * time.Millisecond
 	// A gain that is small beside inertia moves parts slowly.
 	inertia = 25 * time.Millisecond
+	// A gateway that is nearly full is quick until it gets a little more, and shows that only seconds later. So parts leave
+	// for it with only wariness of their chance, or all the load would go from one such gateway to the next.
+	wariness = 0.05
 	// A gateway that stalls now and then keeps its place among the homes for absence, or parts that had left it would forget why.
 	absence = 1500 * time.Millisecond
 )
@@ -93,7 +97,11 @@ func (s *spill) step(r *rand.Rand, place Place, fit, homes []*gateway) {
 		}
 		to := cheapest(home, home, drawOr(r, near, home), drawOr(r, far, home))
 		stay, move := cost(at.trip.atBest(), at, home), cost(to.trip.atWorst(), to, home)
-		if r.Float64()*float64(stay+inertia) < float64(stay-move) {
+		gain := float64(stay - move)
+		if l := to.lanes[1].Load(); to != home && l != nil && l.has(hop.NearlyFull) {
+			gain *= wariness
+		}
+		if r.Float64()*float64(stay+inertia) < gain {
 			at = to
 		}
 		if at == home {

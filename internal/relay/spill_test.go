@@ -255,3 +255,23 @@ func TestPartsStayAwayFromAGatewayThatComesAndGoes(t *testing.T) {
 		t.Errorf("only %.2f of the parts are still away", share)
 	}
 }
+
+func TestPartsLeaveOnlySlowlyForAGatewayThatIsNearlyFull(t *testing.T) {
+	awayAfter := func(ticks int, reach hop.Reach) float64 {
+		home, other, l := &gateway{local: true}, &gateway{local: true}, new(lane)
+		l.reach.Store(uint32(reach))
+		other.lanes[1].Store(l)
+		home.trip.mean.Store(int64(200 * time.Millisecond))
+		home.trip.lagging.Store(int64(200 * time.Millisecond))
+		s, r := new(spill), rand.New(rand.NewPCG(1, 2))
+		for range ticks {
+			s.step(r, Place{Of: 1}, []*gateway{home, other}, []*gateway{home})
+		}
+		return s.share()
+	}
+	const second = int(time.Second / spillTick)
+	usual, wary, later := awayAfter(second, 0), awayAfter(second, hop.NearlyFull), awayAfter(60*second, hop.NearlyFull)
+	if usual < 0.5 || wary > 0.1 || later < 0.8 {
+		t.Errorf("in a second %.2f of the parts left, and for a gateway that is nearly full %.2f, or %.2f in a minute", usual, wary, later)
+	}
+}

@@ -194,6 +194,9 @@ func (g *gateway) reach() hop.Reach {
 	if g.seats.pools.short.Load() {
 		reach |= hop.ShortPool
 	}
+	if g.pairs.value() > 0 {
+		reach |= hop.NearlyFull
+	}
 	if g.relays.Backlogged() {
 		reach |= hop.Backlogged
 	}

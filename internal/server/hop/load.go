@@ -9,6 +9,9 @@ const LongestRoute = 600 * time.Millisecond
 // Backlogged is a gateway at which requests are waiting to be read.
 const Backlogged Reach = 1 << 7
 
+// NearlyFull is one that has had a queue of its own, or busy processors, in about the last minute.
+const NearlyFull Reach = 1 << 3
+
 // ShortPool is one that sees some pool short of nodes. Relays then have phones ask a gateway for room before they draw.
 const ShortPool Reach = 1 << 6
 
