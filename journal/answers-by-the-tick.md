@@ -54,6 +54,7 @@ Those waits are the user's, and 1.8 ms of a core is little beside 16 s of a GPU'
 
 llama.cpp's two kinds of event take the same path, and `TestTheEventsOfARealLlamaCppAreJoined` shows that they are joined. We could not time it at 50 tokens a second.
 On busy cores SmolLM2 wrote 5 a second, which is under one a tick and leaves nothing to join. In one run of `llama:1` the node then took 171 ms for 300 tokens, against 152, and the phone got 146 KB, against 275. With four streams, every answer timed out under both versions.
+A second try used the model cut to one layer, in 16 bits and in 8. With one thread, neither version's node had ended its start-up after three and a half minutes, while the server kept a core busy. We did not trace that, so **llama.cpp's rows are still unmeasured at that pace.**
 
 ## Sizes
 

@@ -13,7 +13,7 @@ fleet takes.
 BIN names servers that are built already, such as an earlier release's, and PHONE the commit or checkout whose client
 the phones use. PERF names a folder for profiles, and NODE_CORES and OTHER_CORES where to pin them. MOCK, in JSON, sets
 the fields of a mockvllm.Server, and NODE_CONFIG adds to the node's configuration. WEIGHTS names another model for
-llama.cpp, such as the faster one that scripts/cut-model.py makes.
+llama.cpp.
 """
 
 import json
