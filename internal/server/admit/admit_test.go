@@ -62,7 +62,8 @@ func (r *rig) ask(questions int, p refusal.Priority, lag time.Duration) (v verdi
 	return v
 }
 
-const floodLag = 200 * time.Millisecond
+// An incurableLag is over the shortest that a relay aims at.
+const floodLag, incurableLag = 200 * time.Millisecond, 8 * time.Millisecond
 
 // flood has new questions swamp the relay until its book has closed.
 func (r *rig) flood() {
@@ -122,7 +123,7 @@ func TestAPauseOrAShortQueueIsNoReasonToRefuse(t *testing.T) {
 	for name, play := range map[string]func(*rig){
 		"a pause":       func(r *rig) { r.run(Tick, time.Minute, time.Minute) },
 		"a short queue": func(r *rig) { r.run(time.Minute, longestTurn/2, longestTurn/2) },
-		"a short lag":   func(r *rig) { r.lag = fullLag * 9 / 10; r.run(time.Minute, 0, 0) },
+		"a short lag":   func(r *rig) { r.lag = longestTurn * 3 / 4; r.run(time.Minute, 0, 0) },
 		"an issuer that signs on all its processors": func(r *rig) {
 			r.Path = nil
 			for range 100 {
@@ -150,11 +151,11 @@ func TestALoadThatIsNotOfItsMakingLeavesALightOneAlone(t *testing.T) {
 func TestTheRateReturnsSoonAfterALongStall(t *testing.T) {
 	simulate(t, func(t *testing.T, r *rig) {
 		r.flood()
-		for range 4 * time.Second / Tick {
+		for range 2 * time.Second / Tick {
 			r.ask(50, refusal.New, 0)
 		}
 		if v := r.ask(50, refusal.New, 0); v.admitted != 50 {
-			t.Errorf("4 s later: %+v", v)
+			t.Errorf("2 s later: %+v", v)
 		}
 	})
 }
@@ -256,7 +257,7 @@ func TestALagThatRefusingCannotCureCostsLittleOfTheRate(t *testing.T) {
 		const capacity = 50 // in a tick
 		var queue, admitted int
 		for at := time.Duration(0); at < time.Minute; at += Tick {
-			v := r.ask(4*capacity, refusal.New, 2*deepLag+time.Duration(queue)*Tick/capacity)
+			v := r.ask(4*capacity, refusal.New, incurableLag+time.Duration(queue)*Tick/capacity)
 			if queue = max(queue+v.admitted-capacity, 0); at >= 20*time.Second {
 				admitted += v.admitted
 			}

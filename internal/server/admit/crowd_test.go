@@ -14,13 +14,13 @@ import (
 )
 
 // This file plays phones' own state machines against the Gates of two relays, whose CPU is a model. The costs are about a real
-// relay's, on a core that is a sixth as fast. The capacity is what they answer at a full load.
+// relay's, on a core that is a sixth as fast. The capacity is what they would answer with all their CPU.
 const (
 	slowdown      = 6
 	crowdRefusal  = 15 * time.Microsecond * slowdown
 	crowdHello    = 250 * time.Microsecond * slowdown
 	crowdAnswer   = 550 * time.Microsecond * slowdown
-	crowdCapacity = 2 * fullBusy * float64(time.Second) / float64(crowdHello+crowdAnswer)
+	crowdCapacity = 2 * float64(time.Second) / float64(crowdHello+crowdAnswer)
 	crowdTrip     = 60 * time.Millisecond
 )
 
@@ -305,7 +305,7 @@ func TestAtThreeTimesTheCapacityAQuestionIsAdmittedOrRefusedAtOnce(t *testing.T)
 func TestWhatCanBeWaitedOutFailsNoQuestion(t *testing.T) {
 	for name, trouble := range map[string]stage{
 		"a burst":         {load: 3, length: 2 * time.Second},
-		"a tenfold burst": {load: 10 * usual.load, length: 4 * time.Second},
+		"a tenfold burst": {load: 10 * 0.54, length: 4 * time.Second}, // With its refusals, that is nearly all that a book holds.
 		"a sharp burst":   {load: 15, length: time.Second},
 		"a long burst":    {load: 2, length: 10 * time.Second},
 		"a mild overload": {load: 1.1, length: 10 * time.Second},

@@ -15,12 +15,15 @@ import (
 const Tick = 50 * time.Millisecond
 
 const (
+	// A server with a load of halfLoad or less has time to spare.
+	halfLoad = 0.5
 	// longestTurn is the wait for a turn of the process, or in a queue further on, that counts as a load of 1.
 	longestTurn = 100 * time.Millisecond
 	// The share of busy processors is averaged over busyTicks. The load grows with a power of it, as steeply as waits do.
 	busyTicks, steepness = 6, 6
 	// fullBusy is the share at which a server has a load of 1. The rest is room for bursts and collections.
-	fullBusy = 0.9
+	// A relay keeps that room by its wait, and so may use relayBusy.
+	fullBusy, relayBusy = 0.9, 0.97
 )
 
 // A Reading is what a process has measured of itself in one tick.
@@ -32,8 +35,10 @@ type Reading struct {
 }
 
 // Load returns the reading as a load, which is 1 for a server that has all the work that it can do promptly.
-func (r Reading) Load() float64 {
-	return max(math.Pow(r.Busy/fullBusy, steepness), ratio(r.Turn, longestTurn))
+func (r Reading) Load() float64 { return r.load(fullBusy) }
+
+func (r Reading) load(full float64) float64 {
+	return max(math.Pow(r.Busy/full, steepness), ratio(r.Turn, longestTurn))
 }
 
 func ratio(wait, full time.Duration) float64 { return float64(wait) / float64(full) }

@@ -66,8 +66,8 @@ func TestAShortLagDoesNotKeepTheRateWhereAStallLeftIt(t *testing.T) {
 		simulate(t, func(t *testing.T, r *rig) {
 			r.offer(5*time.Second, 50, refusal.New, 0)
 			r.offer(stall, 50, refusal.New, time.Second)
-			r.offer(10*time.Second, 50, refusal.New, 2*deepLag)
-			if v := r.offer(time.Second, 50, refusal.New, 2*deepLag); v.noHandshake > 0 {
+			r.offer(10*time.Second, 50, refusal.New, incurableLag)
+			if v := r.offer(time.Second, 50, refusal.New, incurableLag); v.noHandshake > 0 {
 				t.Errorf("10 s after a stall of %v: %+v", stall, v)
 			}
 		})
@@ -151,7 +151,7 @@ func TestAnOverloadOfSharedCoresStillGetsAShortLag(t *testing.T) {
 				sum += r.turn
 			}
 		}
-		if mean := sum / (5 * time.Second / Tick); mean > 2*fullLag {
+		if mean := sum / (5 * time.Second / Tick); mean > 50*time.Millisecond {
 			t.Errorf("the mean lag is %v", mean)
 		}
 	})
