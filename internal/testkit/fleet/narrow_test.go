@@ -57,7 +57,7 @@ func TestAGatewayThatIsShortOfPacketsCostsOnlyTime(t *testing.T) {
 		askFor(7 * time.Second)
 		packets.Store(0)
 		askFor(time.Second)
-		f.Net.LimitPackets(gateway.Name, int(packets.Load())*85/100)
+		f.Net.LimitPackets(gateway.Name, int(packets.Load())*75/100)
 		askFor(10 * time.Second)
 		f.Net.LimitPackets(gateway.Name, 1e6)
 		asking.Wait()
