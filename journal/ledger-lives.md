@@ -48,6 +48,7 @@ It runs the real core, encodings, journal and founding rule on one clock. *Wild*
 
 It passed 100,000 fresh schedules with three replicas and as many with five: 70,000 wild, 20,000 mild and 10,000 upgrades each, from seed 28132500000. They had 2.4 million starts, 459,000 clones,
 215,000 breaks and 11.6 million accepted tokens. All 36 removals of a rule are caught, the slowest within 4,200 schedules.
+At `ac64f9eb` it passed as many again, with three replicas and with five: 7,000 wild, 2,000 mild and 1,000 upgrades from each of the seeds 77100000000, 77100010000 and so on to 77100090000.
 
 - **Random schedules were weaker than we thought.** At first 9 of 36 removals of a rule went unnoticed in 1,500 schedules of each size. Voters repair each other's vectors within 250 ms, and a rewrite lasts milliseconds.
   Voters that stop polling, slow commits and a spend just before each fault caught three more. One removal only kept runs from joining, and was dropped. The other five, and one that we added later, needed scripted stories, so a fault of that depth could still escape the random search.

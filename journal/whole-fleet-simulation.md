@@ -66,6 +66,14 @@ Three of the simulation's own rules were wrong:
 On the ledger that trusts no disk, 124 fresh seeds from 5,000 on were played, and 60 that were picked because a quorum of the ledger loses its memory or returns on old disks. No token was accepted twice.
 Seeds 1 to 32, which are CI's, passed 151 playings of 151. Nobody has yet played 2,000 in a row.
 
+Seeds 10,000 to 10,624 were played once each, with their slow and model variants: 735 playings, of which five failed. The first 200 seeds ran on `ac64f9eb`, and the rest on later commits.
+
+| Seed | Failure | Outcome |
+|---|---|---|
+| 10194 | A rollout sent a sound seat back. We think that its node had ended while its stopping platform waited for another node's answers | Such a seat now says that it is finishing. The schedule also passed once without that, so the cure is not shown |
+| 10225, 10375 and 10400, slow | A seat rested while 50 were live | The test was wrong: it counted a retired seat in the pool |
+| 10535, model | A sender's unnamed chats had no redraw left after the fleet had recovered, and were told so | Open. It looks like the limit below, but the test did not find the phone's state that it allows |
+
 In seed 5098 a zone is cut off, and seat 0 is then held out for good. Once, a phone with unnamed chats got no answer for two minutes after the fleet had recovered, and no error either until its user gave up. Twelve more playings passed.
 The likely cause is that its sender had made both of the day's paid moves, the second to seat 0. The client's rules would then keep it there for the rest of the day. That run's log cannot confirm it.
 Such a sender is [promised no answer](senders-seats.md#a-zone-is-lost-under-a-shared-client), so the test asked too much. If a phone's state shows both moves made and a seat that an order has taken out, it must now be told to name its chats, and then be answered. Any other must be answered as before.
