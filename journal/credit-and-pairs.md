@@ -43,7 +43,7 @@ Eight handshakes at a time still fill any spare room, so the window then took th
 
 ## The runs
 
-Each row is one run, on seven cores of a guest whose load was 60 to 240. Waits may be twice the worst p99 before the cut, and 50 ms more, so a noisy start eases that row.
+Each row is one run, on seven cores of a guest whose load was 50 to 360. Waits may be twice the worst p99 before the cut, and 50 ms more, so a noisy start eases that row.
 
 | Code | Answered in the cut | Failed, of 26,947; from 10 s after the cut | Worst p99 from then on; before the cut, ms | Live seats evicted; rested | Verdict |
 |---|---|---|---|---|---|
@@ -56,9 +56,20 @@ Each row is one run, on seven cores of a guest whose load was 60 to 240. Waits m
 | The same | 98% | 0; 0 | 328; 122 | 0; 1 | Fails both of those |
 | Pairs also at the load that last filled the gateway | 91% | 488; 0 | 1,101; 175 | 0; 1 | Fails both |
 | The same | 90% | 664; 0 | 336; 254 | 0; 0 | **Passes** |
+| Untimed peers left out, `0adc1e0f` | 94% | 384; 0 | 1,543; 203 | 0; 0 | Fails its waits |
+| The same | 98% | 1; 0 | 1,298; 57 | 0; 0 | Fails its waits |
+| The same | 95% | 0; 0 | 516; 100 | 0; 0 | Fails its waits |
+| **What ships:** load moves only slowly to a nearly full gateway | 96% | 0; 0 | 995; 72 | 0; 0 | Fails its waits |
+| The same | 97% | 0; 0 | 201; 76 | 0; 0 | **Passes,** by 1 ms |
+| The same | 96% | 2; 0 | 2,130; 119 | 0; 0 | Fails its waits |
 
-No run broke a promise. The 775 ms came 35 s after the cut, when relays moved load to a gateway whose share of pairs had halved. Hence the next rows' change.
-The 1,101 ms came with a queue at all three gateways in the same second, which we did not trace.
+No run broke a promise. **Answers, errors and evictions now hold, and the waits after the cut mostly do not.** We found three causes of those.
+
+| Cause | Evidence | Cure |
+|---|---|---|
+| Relays moved most of their load to whichever gateway was quickest, and it then had a queue | The 775 and the 1,298 ms. Load went round the three gateways in about 12 s | We first blamed the fading share of pairs, and had it rise again at the old load. That was not enough. Relays now move to a nearly full gateway at a twentieth of the pace |
+| All three gateways get a queue in the same second | The 1,101, the 1,543 and the 995 ms. In the second, each asked for 140 to 200 chunks a second again, so we take it that the nodes' cores stalled | None. Those requests, their replies and the pings take all the spare room for a second or two |
+| The backlog of the cut's first seconds lasts to its end, and the returning gateway takes 5 s to make its links | Two of the last three runs still had a p99 of over 2 s at the cut's end | None |
 
 **The seats that rested** were, we think, the first of a starved process's nodes to have streamed for long enough to time their ticks. The others reported no lateness, and counted as prompt. They are now left out of the comparison.
 We first left them out always, and a stuttering machine in an idle pool then no longer rested, which a test requires.
@@ -80,6 +91,7 @@ On 10,000 nodes, one busy host at a time lost most of its seats for about a seco
 | Such machines' seats stay once they are over a tenth of the pool | Landed, and was wrong twice. One host is under a tenth. And in a noisy fleet every machine has been late, so a lost zone would have stayed for 5 s |
 | **The same, only while a seat of that machine has been regained since the loss** | Ships |
 
+The sampled suspicion does not seem to delay a lost zone. It was out 3.0 and 3.3 s after the new leader took over, and 2.9 and 4.0 s in two earlier runs. None of these rules has yet shown on real hosts that it ends those evictions.
 A machine that goes wholly silent without warning, for over half a second, is still evicted, and returns 2 s later.
 
 ## Loss that closes sound links
