@@ -101,3 +101,19 @@ A hung storage is still `storage-failed`. So is a sound one whose lock another, 
 `world.TestLeavingACallFreesItsNode…` failed about once in 200 runs, and we first suspected the change for networks without UDP. The earlier code failed too. A trace showed a sound request answered with "cut short".
 When a relay refuses early data, QUIC numbers its streams afresh, and quic-go still lets an old stream send a reset. The phone withheld that only if the stream's reader had already seen the refusal.
 A request that was left at that instant thus reset another, or ended the connection. A reset now waits for the handshake, and is dropped if the data was refused. A first try counted on quic-go to drop it, which it does not for a stream that is written to its end.
+
+## The fault workloads that CI leaves out
+
+Each ran at `small` on four cores of a guest whose load was 45 to 460. `A` is `ac64f9eb`, `B` is `e934afb0` and `C` is `f4dd3cf4`. A share in brackets is `--probes`. No run broke a promise.
+
+| Workload | Runs |
+|---|---|
+| `three-surges`, `faults-in-overload` (0.1), `void-epoch`, `disk-faults` | Passed on A |
+| `overlapping-faults`, `stutter`, `attacks-in-faults`, `real-faults` (0.2) | Passed on B |
+| `attacks-in-overload` (0.1), `slow-links`, `troubled-rollout`, `hosts-limping` (0.2), `chats`, `wrong-clocks`, `phones` | Passed on C |
+| `busy-nodes`, `limping-gateways`, `wrong-disks`, `silent-machines` | **Failed on A,** where we had played two at once on the four cores, and the generator was 3 to 8 s late. Each then passed alone (0.2), `limping-gateways` on A and the others on B |
+| `surge` (0.1), which asks for eight cores | **Failed on A,** since the generator shed 461 questions, though its rows held. Passed on C, at a raised priority |
+| `overload` | **Failed twice,** with a goodput of 0.53 on A and 0.745 on B (0.2), where 0.8 is needed. Its nodes need three whole cores, and the control's p99 was 108 and 90 ms |
+| `busy-devices` | **Failed on A,** [as it has before](full-nodes-and-late-refusals.md#what-is-left): refusals took 4.1 s at p99. All nine late ones were at one slow node. Ten other questions were answered at their third or fourth try, so the phone must not give up sooner. And 14 that had been refused ran out of time in a queue and said `unavailable`, which is now `busy` |
+| `mobile` | **Failed on C,** with 93.4 ms of 90 and 153 of 150, while the control's p99 was 10 ms. A warm photo's was 168. An earlier run was stopped in its first minute |
+| `machine-faults`, `relays-in-turn`, `two-rollouts`, `fleet-rollout`, `hosts-stutter`, `hosts-outages`, `pools`, `peak`, `slow-seats`, `long-chats`, `unnamed-chats`, `knee` | Not run |

@@ -16,10 +16,12 @@ import (
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 )
 
-// A suspendingStorage has the whole process stopped for 3 s in the middle of one update.
+// A suspendingStorage has the whole process stopped for 3 s in the middle of one update. That update then waits for
+// the call's end, or it would race with the deadline's timer.
 type suspendingStorage struct {
 	blindlot.Storage
 	armed atomic.Bool
+	ended chan struct{}
 }
 
 func (s *suspendingStorage) Lock() error {
@@ -27,6 +29,7 @@ func (s *suspendingStorage) Lock() error {
 		if err := exec.Command("sh", "-c", fmt.Sprintf("kill -STOP %d; sleep 3; kill -CONT %[1]d", os.Getpid())).Run(); err != nil {
 			return err
 		}
+		<-s.ended
 	}
 	return s.Storage.Lock()
 }
@@ -46,7 +49,7 @@ func TestAProcessThatIsHeldUpDoesNotBlameItsStorage(t *testing.T) {
 		"Ask":     func(ctx context.Context, c *blindlot.Client) error { return second(c.Ask(ctx, []byte("q"))) },
 		"Refresh": func(ctx context.Context, c *blindlot.Client) error { return c.Refresh(ctx) },
 	} {
-		storage := &suspendingStorage{Storage: blindlot.MemoryStorage()}
+		storage := &suspendingStorage{Storage: blindlot.MemoryStorage(), ended: make(chan struct{})}
 		p := newPhone(t, fabrictest.New(t, 4), storage)
 		storage.armed.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -54,5 +57,6 @@ func TestAProcessThatIsHeldUpDoesNotBlameItsStorage(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 		cancel()
+		close(storage.ended)
 	}
 }
