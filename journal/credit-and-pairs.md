@@ -92,6 +92,7 @@ On 10,000 nodes, one busy host at a time lost most of its seats for about a seco
 | **The same, only while a seat of that machine has been regained since the loss** | Ships |
 
 The sampled suspicion does not seem to delay a lost zone. It was out 3.0 and 3.3 s after the new leader took over, and 2.9 and 4.0 s in two earlier runs. None of these rules has yet shown on real hosts that it ends those evictions.
+Gateways that woke together from a long pause evicted two seats 26 ms later, in 1 simulated run of 20, since they reported while finding their links closed. One that wakes so late now waits a second first.
 A machine that goes wholly silent without warning, for over half a second, is still evicted, and returns 2 s later.
 
 ## Loss that closes sound links

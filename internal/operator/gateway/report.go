@@ -21,7 +21,7 @@ func (s *seats) report(ctx context.Context, control *api.Client, rest func() api
 	var sentAt time.Time
 	var directory uint64
 	probed := probeTimes{}
-	for sleep.For(ctx, lookEvery) == nil {
+	for awaitLook(ctx) == nil {
 		reached := s.reached()
 		// A gateway that has not tried every seat would report seats as lost that are not.
 		if !s.settled.Load() || reached == sent && time.Since(sentAt) < servertiming.GatewayReport-lookEvery/2 {
@@ -43,6 +43,19 @@ func (s *seats) report(ctx context.Context, control *api.Client, rest func() api
 			}
 		}
 	}
+}
+
+// relinkTime is how long a gateway takes to find its links closed, and to make new ones.
+const relinkTime = time.Second
+
+// awaitLook waits until the next look. Nodes close the links of a gateway that was paused, so one that
+// wakes that late waits for relinkTime more, and does not report its own trouble as theirs.
+func awaitLook(ctx context.Context) error {
+	began := time.Now()
+	if err := sleep.For(ctx, lookEvery); err != nil || time.Since(began) < nodePatience.Dead {
+		return err
+	}
+	return sleep.For(ctx, relinkTime)
 }
 
 // ownReport says whether the gateway has had a queue, and what it reaches of the ledger.

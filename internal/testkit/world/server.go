@@ -265,3 +265,11 @@ func (w *World) newRelay(i int) *Server {
 	s.config, s.run = cfg, func(ctx context.Context, env serve.Env) error { return relay.Run(ctx, cfg, env) }
 	return s
 }
+
+// SetPaused freezes the server's process, or lets it go on.
+func (s *Server) SetPaused(paused bool) {
+	s.world.mu.Lock()
+	m := s.machine
+	s.world.mu.Unlock()
+	m.SetPaused(paused)
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,4 +71,21 @@ func judgedDownWhileTwoGatewaysLinkAgain(t *testing.T, platformOf func(attest.Se
 		down = closeLinks(w.Gateways[:2]...)
 	})
 	return down
+}
+
+// Its nodes may have closed its links meanwhile, and it finds that out one link at a time.
+func TestAGatewayThatWakesReportsOnlyOnceItHasHadTimeToLinkAgain(t *testing.T) {
+	world.Simulate(t, world.Config{Seats: 3}, func(t *testing.T, w *world.World) {
+		var reports atomic.Int64
+		time.Sleep(5*time.Second + servertiming.GatewayReport/6)
+		w.Gateways[0].SetPaused(true)
+		time.Sleep(time.Minute)
+		w.OnReport(func(*world.Server, api.Report) { reports.Add(1) })
+		w.Gateways[0].SetPaused(false)
+		time.Sleep(900 * time.Millisecond)
+		early := reports.Load()
+		if time.Sleep(time.Second); early > 0 || reports.Load() == 0 {
+			t.Errorf("it made %d reports in its first 0.9 s, and %d in 1.9 s", early, reports.Load())
+		}
+	})
 }
