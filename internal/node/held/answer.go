@@ -1,7 +1,6 @@
 package held
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
@@ -177,9 +176,7 @@ func (a *Answer[W]) end(now time.Time) {
 	if a.sealer != nil {
 		var none W
 		a.sealer, a.work, a.endedAt = nil, none, now
-		if a.named {
-			heap.Push(&a.table.ended, a)
-		}
+		a.heapIndex = unscheduled
 	}
 	a.settle()
 	if !a.forgotten {

@@ -160,6 +160,10 @@ func (a *Answer[W]) retention() time.Duration {
 	return timing.Retention
 }
 
+// unscheduled is the heapIndex of an answer that has just ended. Pushed before it has a deadline, it would
+// climb the whole heap and sink again, past answers that have left the processor's caches.
+const unscheduled = -1
+
 // schedule sets the times of an ended answer, whose phone may have been sent some of it just now.
 func (a *Answer[W]) schedule(now time.Time) {
 	end := a.endedAt.Add(a.retention())
@@ -170,7 +174,11 @@ func (a *Answer[W]) schedule(now time.Time) {
 	if a.unread > 0 || a.whole && !a.stopped || a.promisedUntil.After(end) {
 		a.promisedUntil = end
 	}
-	heap.Fix(&a.table.ended, a.heapIndex)
+	if a.heapIndex == unscheduled {
+		heap.Push(&a.table.ended, a)
+	} else {
+		heap.Fix(&a.table.ended, a.heapIndex)
+	}
 }
 
 // keepFetching keeps an ended answer for a phone that has got further since its last resume. The further time is
