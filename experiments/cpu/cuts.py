@@ -15,7 +15,7 @@ import sys
 import tempfile
 import time
 
-ROLES = ["relay", "node", "gateway", "issuer", "ledger", "total"]
+ROLES = ["relay", "node", "gateway", "issuer", "ledger", "log", "platform", "total"]
 
 
 def cut(name: str, rate: int, nodes: int, seconds: int) -> dict:
