@@ -63,7 +63,10 @@ So the calls now go over [sessions](../docs/protocol/log.md#sessions), which nee
 | Keepers over HTTP/2 | 693 | 1,879 | 0.369 |
 | **Keepers over sessions** | 641 | 1,940 | 0.330 |
 
-The calls still take about 90 µs, and their wake-ups up to 30 more. A stock client's count could ride on the next call to the same keeper, which would halve that. It was not built.
+Those calls still took about 90 µs, and their wake-ups up to 30 more: each went through HTTP's forms and five goroutines. So a call is now a bare *query*, which the goroutines that read the session handle.
+In two fleets side by side at 150 questions a second, the issuers took 894 µs an answer before and 855 after, while relays and nodes drifted down by 2%. In profiles of two other runs the calls went from about 115 µs to 75, of which JSON is a quarter.
+
+A stock client's count could ride on the next call to the same keeper, and save half of what is left. We left that out. It would speed up the drill's refills and no phone's, and a crash would lose more counts.
 
 ## What it costs
 

@@ -23,6 +23,22 @@ A busy Zen 5 guest, with IFMA hidden by `GODEBUG=cpu.avx512dq=off`. **No process
 
 With IFMA a token takes 67 to 74 µs, as before. `experiments/timing` found no dependence on the exponent in any kernel (\|t\| of 0.6 to 1.7, with the controls at 162 or more).
 
+## An eighth fewer instructions
+
+A core that is shared with another thread is bound by the count of instructions, so a later pass cut that. [The generator](../internal/operator/signer/mont/_gen/main.go) has the algebra.
+
+| Change | By its count |
+|---|---|
+| 24 limbs in place of 25. The reduction's last step uses the prime itself, so the result is as short as that | 5% of a square |
+| The other steps pair their products, as in Karatsuba's method. One factor is a constant, so three instructions do for four | 8% |
+| One blend picks from the table, in place of two instructions | 3% of an exponentiation. No gain showed in its time |
+| The three powers are joined by one short reduction, in place of three modular multiplications | Timed in two profiles: 6% of a signature became under 2% |
+
+On a busy Zen 5 guest with IFMA hidden, 72 short runs of each in turn gave a token's median as 196 µs before and 166 after, and the least as 176 and 150. The last two changes alone were lost in that noise.
+Blocks of 4 to 11 columns were within 6% of each other. `experiments/timing` gave \|t\| of 0.5 for the exponent and 0.8 for the message, with the controls at 66 or more.
+
+We worked out, and did not build, a kernel on floating-point FMA. With 14 limbs of 49 bits it would save a third, but has no bit to spare, and with 15 it saves little.
+
 ## Tried, and left
 
 | | Gain | Why not |
