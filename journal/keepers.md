@@ -66,6 +66,9 @@ So the calls now go over [sessions](../docs/protocol/log.md#sessions), which nee
 Those calls still took about 90 µs, and their wake-ups up to 30 more: each went through HTTP's forms and five goroutines. So a call is now a bare *query*, which the goroutines that read the session handle.
 In two fleets side by side at 150 questions a second, the issuers took 894 µs an answer before and 855 after, while relays and nodes drifted down by 2%. In profiles of two other runs the calls went from about 115 µs to 75, of which JSON is a quarter.
 
+With queries and [cheaper signatures](signing-lanes.md#an-eighth-fewer-instructions), `de0c7830` took 548, 503 and 534 µs with three issuers, on the cut of 25 s. One run with nine took 552, and its other roles matched those of the run with 503.
+**So nine still cost about 50 µs, or a tenth, more.** We put about 30 of that down to six more issuers' idle work. By a profile, a third of such work is the log's three replicas each having an issuer read all its key files once a second, and a seventh is probing the ledger.
+
 A stock client's count could ride on the next call to the same keeper, and save half of what is left. We left that out. It would speed up the drill's refills and no phone's, and a crash would lose more counts.
 
 ## What it costs
