@@ -91,7 +91,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [gateway-writes](gateway-writes.md): No write of a gateway may show a seat
 - [roofline](roofline.md): How far nodes and gateways are from their floor
 - [where-the-cpu-goes](where-the-cpu-goes.md): Where the CPU goes
-- [a-seventh-less-cpu](a-seventh-less-cpu.md): A seventh less CPU than `3c689641`, of which a sixteenth was reached
+- [a-seventh-less-cpu](a-seventh-less-cpu.md): A seventh less CPU than `3c689641`, of which a twentieth was reached
 - [server-cpu](server-cpu.md): Where the servers' CPU goes
 - [collector](collector.md): Servers collect garbage seldom, in bounded memory
 - [cold-memory](cold-memory.md): Cold memory, and a second processor

@@ -4,7 +4,7 @@
 
 The aim was 0.85 of `3c689641`'s CPU an answer on `peak.json`, with no longer wait. [A ledger that does not sync](ledger-lives.md) saved 200 µs of 3,600, yet the total had hardly moved.
 
-**The aim is missed: an answer takes 0.94.** Relay, node and gateway are three quarters of it, and cost what they did. What would reach 0.85 [has a price that we refused](#what-would-be-next).
+**The aim is missed: an answer takes about 0.95.** Relay, node and gateway are three quarters of it, and cost what they did. What would reach 0.85 [has a price that we refused](#what-would-be-next).
 
 ## The second pass
 
@@ -32,6 +32,9 @@ Each change was judged alone on four busy cores of a Zen 5 guest. Two fleets sid
 | An ended answer enters the node's heap with its deadline | It took 11 to 14 µs. Not timed afterwards |
 | Huge pages in issuers and ledger replicas | Not timed again. [The ledger once gained 3 to 7%](cold-memory.md#dead-ends) |
 | The ledger's reports go to the log over sessions | The log took 0.94 in fleets side by side |
+
+**The huge pages and the added garbage were then taken out,** and are `experiments/cpu/huge-pages.patch`. With them `departures.json`'s memory grew by 1.18 and 1.27 times, where 1.2 is allowed, and without them by 1.11 and 1.14.
+The second run of each was starved, and about half its questions failed. We did not trace the growth. The timed commit had the patch, so by the figures above what ships takes up to 70 µs more, or 0.94 to 0.96.
 
 **The log's CPU is a fixed cost,** of 0.16 cores here, where `3c689641` took 0.10. That is the ratio of the 1.2 ms an answer against 0.8 that a model's light workload showed.
 Every replica now hears each platform's heartbeats, each gateway's reports and each ledger replica's. In a profile the threads' sleeping and waking was a quarter, sessions a quarter, and HTTP/2 most of the rest. Only the ledger's reports were made cheaper.

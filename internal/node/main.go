@@ -95,9 +95,6 @@ func serveSeat(ctx context.Context, host *launch.Host, newEngine func(Config, la
 		}
 		n.wheel.CPU = economy.CPUTime
 		economy.LoosenTimers() // The wheel has an exact timer, and no question waits for another.
-		// Each answer has left the caches by its next tick. These two save a node 6% of its CPU, for 9 MB (journal/a-seventh-less-cpu.md).
-		economy.Gather(ctx, 8<<20)
-		economy.UseHugePages(128 << 20)
 		n.governor = &governor{node: n, load: economy.NewGovernor()}
 	}
 	ended := make(chan error, 2)

@@ -110,7 +110,6 @@ func economize(ctx context.Context, role mtls.Role) {
 		go economy.RunBursty(ctx, 100*time.Millisecond)
 	case mtls.Ledger, mtls.Issuer: // an issuer's batch takes milliseconds, which no other should wait behind
 		economy.Gather(ctx, 32<<20)
-		economy.UseHugePages(128 << 20)
 		economy.LoosenTimers()
 	case mtls.Platform: // no question waits for it, and each look wakes it
 		go economy.Run(ctx, time.Second)
