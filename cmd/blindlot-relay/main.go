@@ -13,7 +13,6 @@ import (
 
 	"larchmere.example/blindlot/internal/relay"
 	"larchmere.example/blindlot/internal/server/daemon"
-	"larchmere.example/blindlot/internal/server/serve"
 )
 
 func main() {
@@ -29,8 +28,10 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	relay.Tune(ctx)
-	public := func(c relay.Config) serve.PublicTLS { return c.Public }
-	if err := daemon.Run(ctx, *file, daemon.ProcessEnv(time.Now), public, relay.Run); err != nil {
+	certificates := func(c relay.Config) daemon.Certificates {
+		return daemon.Certificates{Public: c.Public, Logs: c.Mirror.Logs}
+	}
+	if err := daemon.Run(ctx, *file, daemon.ProcessEnv(time.Now), certificates, relay.Run); err != nil {
 		fmt.Fprintln(os.Stderr, "blindlot-relay:", err)
 		os.Exit(1)
 	}

@@ -151,7 +151,7 @@ func noteProvision(text string) { fmt.Fprintln(os.Stderr, "note:", text) }
 
 func provisionOptions(fs *flag.FlagSet) *provision.Options {
 	opts := &provision.Options{Note: noteProvision}
-	fs.BoolVar(&opts.Renew, "renew", false, "replace every certificate, not only those past the first sixth of their life")
+	fs.BoolVar(&opts.NewKeys, "renew", false, "replace every certificate and its key, so that every machine needs its new folder")
 	return opts
 }
 

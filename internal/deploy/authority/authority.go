@@ -95,24 +95,34 @@ func (a *Authority) IssuePublic(hosts []string, life time.Duration) (certPEM, ke
 	return a.sign(template, life)
 }
 
+// Renew certifies the key and the names of one of the authority's certificates again.
+func (a *Authority) Renew(old *x509.Certificate, life time.Duration) (certPEM []byte, err error) {
+	return a.certify(&x509.Certificate{
+		RawSubject: old.RawSubject, DNSNames: old.DNSNames, IPAddresses: old.IPAddresses, KeyUsage: old.KeyUsage, ExtKeyUsage: old.ExtKeyUsage,
+	}, old.PublicKey, life)
+}
+
+func (a *Authority) certify(template *x509.Certificate, key crypto.PublicKey, life time.Duration) (certPEM []byte, err error) {
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(life)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key, a.key)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), err
+}
+
 // sign certifies a fresh key. With a nil Authority the key signs itself.
 func (a *Authority) sign(template *x509.Certificate, life time.Duration) (certPEM, keyPEM []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(life)
 	if a == nil {
 		a = &Authority{cert: template, key: key}
 	}
-	certDER, err := x509.CreateCertificate(rand.Reader, template, a.cert, key.Public(), a.key)
-	if err != nil {
+	if certPEM, err = a.certify(template, key.Public(), life); err != nil {
 		return nil, nil, err
 	}
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return nil, nil, err
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), nil
+	return certPEM, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), nil
 }

@@ -6,7 +6,10 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"maps"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -39,10 +42,13 @@ type certifier struct {
 	namesKey  []byte // the operator's. Only labels depend on it, so it is made whenever it is missing
 	// authorityFiles hold each party's authorities and removed machines, once read.
 	authorityFiles map[Party][]byte
+	// certificates are those just made for machines, in PEM, and newKeys the machines that got a key with one.
+	certificates []byte
+	newKeys      map[string]bool
 }
 
 func (j *job) certifier() *certifier {
-	c := &certifier{job: j, life: j.certificateLife(), authorityFiles: map[Party][]byte{}}
+	c := &certifier{job: j, life: j.certificateLife(), authorityFiles: map[Party][]byte{}, newKeys: map[string]bool{}}
 	if j.party == Operator || j.party == Relays {
 		c.register = j.updateRegister()
 	}
@@ -59,19 +65,48 @@ func (j *job) certifier() *certifier {
 	return c
 }
 
-// certify makes sure that path holds a young certificate of the party's, which fits.
+// certify makes sure that path holds a young certificate of the party's, which fits. If the one that is there fits,
+// it keeps the key, so that the machine can fetch the renewal in place of a new folder.
 func (c *certifier) certify(path string, fits func(*x509.Certificate) bool, issue func() (cert, key []byte, err error)) {
 	if c.err != nil {
 		return
 	}
 	pair := c.existing(path)
-	if old, err := tls.X509KeyPair(pair, pair); err == nil && !c.opts.Renew && time.Until(old.Leaf.NotAfter) > c.life-c.life/renewAfter &&
-		fits(old.Leaf) && old.Leaf.CheckSignatureFrom(c.cert) == nil {
+	old, err := tls.X509KeyPair(pair, pair)
+	keepsKey := err == nil && !c.opts.NewKeys && fits(old.Leaf) && old.Leaf.CheckSignatureFrom(c.cert) == nil
+	var cert, key []byte
+	switch {
+	case !keepsKey:
+		cert, key, err = issue()
+	case c.opts.RenewAll || time.Until(old.Leaf.NotAfter) <= c.life-c.life/renewAfter:
+		_, key = pem.Decode(pair)
+		cert, err = c.authority.Renew(old.Leaf, c.life)
+	default:
 		return
 	}
-	cert, key, err := issue()
 	c.check(err)
 	c.writeKey(path, slices.Concat(cert, key))
+	if machine, found := strings.CutPrefix(filepath.ToSlash(path), "machines/"); found {
+		c.certificates = append(c.certificates, cert...)
+		if machine, _, _ = strings.Cut(machine, "/"); !keepsKey {
+			c.newKeys[machine] = true
+		}
+	}
+}
+
+// listRenewals writes the party's public list of certificates. It refuses if a machine lacks the key of one, and so could not use it.
+func (c *certifier) listRenewals() {
+	if names := slices.Sorted(maps.Keys(c.newKeys)); len(names) > 0 {
+		const most = 10
+		if len(names) > most {
+			names = append(names[:most], fmt.Sprintf("and %d more", len(names)-most))
+		}
+		c.check(fmt.Errorf(`nothing was changed, since these machines need new keys: %s. Restore %s from a backup, or run "provision machines" and copy their folders. Then renew`,
+			strings.Join(names, ", "), c.folder.Path("machines")))
+	}
+	if c.party == Operator || c.party == Relays {
+		c.write(publicFile(c.party, certificatesFile), c.certificates)
+	}
 }
 
 func (c *certifier) certifyPeer(path string, h mtls.Holder) {

@@ -212,7 +212,7 @@ func TestAnOldBackupHandsOutNoRetiredKey(t *testing.T) {
 		}
 		must(t, Machines(f, top, c.party, fleetOf(fleet)))
 		renewing := fleetOf(fleet)
-		renewing.Renew = true
+		renewing.NewKeys = true
 		refuses(t, old, "older than the fleet", func() error { return Machines(old, top, c.party, renewing) })
 
 		// Nor does it begin or end a rotation. One of the digest key is how a folder that lacks that key is mended.

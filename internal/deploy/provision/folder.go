@@ -55,6 +55,9 @@ func RelaysAuthority(rootFile string) []byte {
 	return data
 }
 
+// Certificates is the path of a party's list of its machines' certificates. The operator and the relays' party have one.
+func (f Folder) Certificates(p Party) string { return f.Path(publicFile(p, certificatesFile)) }
+
 // Config is the path of a machine's config.
 func (f Folder) Config(machine string) string { return f.Path(machineFile(machine, configFile)) }
 
@@ -99,6 +102,8 @@ const (
 	deviceFile     = "device.json"
 	roleFile       = "role.env"
 	fabricCertFile = "tls.pem"
+	// certificatesFile lists the last renewal of a party's machines' certificates, without their keys.
+	certificatesFile = "certificates.pem"
 )
 
 // These paths are relative to a Folder.

@@ -84,6 +84,15 @@ func (j *job) seats() {
 	}))
 }
 
+// NextSeat returns the number after the highest that the hardware authority has ever certified, by a folder's copy of its list.
+func NextSeat(f Folder) (next uint32, err error) {
+	j := &job{folder: f}
+	for seat := range j.seatCertificates(j.public(Hardware, seatsFile)) {
+		next = max(next, uint32(seat)+1)
+	}
+	return next, j.err
+}
+
 func (j *job) seatCertificates(data []byte) map[attest.Seat]attest.Certificate {
 	var list []attest.Certificate
 	if data != nil {

@@ -50,6 +50,9 @@ func (j *job) machines() {
 			j.write(machineFile(m.Name, roleFile), fmt.Appendf(nil, "ROLE=%s\n", m.Role)) // for the systemd unit
 		}
 	}
+	if j.opts.RenewAll {
+		c.listRenewals()
+	}
 	if j.party == Operator {
 		c.operator()
 		j.writeJSON(publicFile(Operator, replicasFile), replicas)

@@ -51,8 +51,10 @@ func partyOf(m topology.Machine) Party {
 
 // Options change what a rerun replaces.
 type Options struct {
-	// Renew replaces every certificate, and not only those past the first sixth of their life.
-	Renew bool
+	// RenewAll renews every certificate, and not only those past the first sixth of their life, and lists them in Folder.Certificates. It makes no key.
+	RenewAll bool
+	// NewKeys replaces every certificate and its key, so every machine needs its new folder.
+	NewKeys bool
 	// NewTrustRoot writes the first trust root again. Phones that shipped with the old one
 	// would never learn of it, so this is only for development.
 	NewTrustRoot bool

@@ -139,7 +139,7 @@ func TestRerunChangesOnlyWhatItMust(t *testing.T) {
 		t.Errorf("the floor rose, and the notes are %q", notes)
 	}
 
-	must(t, All(f, top, Options{Renew: true}))
+	must(t, All(f, top, Options{NewKeys: true}))
 	renewed := changed(grown, files(t, f))
 	if !slices.Contains(renewed, "machines/relay-1/public.pem") || !slices.Contains(renewed, "machines/platform-1/seats/0.pem") {
 		t.Errorf("renewal changed only %v", renewed)

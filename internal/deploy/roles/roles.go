@@ -64,7 +64,7 @@ func Named(name string) (Role, error) {
 func Define[C daemon.Config](name mtls.Role, summary string, create func(context.Context, C) error, run func(context.Context, C, serve.Env) error) Role {
 	r := Role{Name: name, Summary: summary}
 	r.Serve = func(ctx context.Context, configFile string, newEnv func(string) serve.Env) error {
-		return daemon.Run(ctx, configFile, newEnv, func(c C) serve.PublicTLS { return publicTLS(c) }, run)
+		return daemon.Run(ctx, configFile, newEnv, func(c C) daemon.Certificates { return certificates(c) }, run)
 	}
 	if create != nil {
 		r.Create = func(ctx context.Context, configFile string) error {
@@ -79,17 +79,28 @@ func offline[C any](create func(C) error) func(context.Context, C) error {
 	return func(_ context.Context, c C) error { return create(c) }
 }
 
-// publicTLS returns the public listener of a role that has one.
-func publicTLS(c daemon.Config) serve.PublicTLS {
+// certificates returns what a role's config says of them.
+func certificates(c daemon.Config) (certs daemon.Certificates) {
 	switch c := c.(type) {
 	case relay.Config:
-		return c.Public
+		certs.Public, certs.Logs = c.Public, c.Mirror.Logs
 	case issuer.Config:
-		return c.Public
+		certs.Public, certs.Logs = c.Public, c.Mirror.Logs
 	case witness.Config:
-		return c.Public
+		certs.Public = c.Public
+	case gateway.Config:
+		certs.Logs = c.Mirror.Logs
+	case ledger.Config:
+		certs.Logs = c.Mirror.Logs
+	case controller.Config:
+		certs.Logs = c.Peers
+	case platform.Config:
+		certs.Logs = c.Mirror.Logs
+		for _, seat := range c.Seats {
+			certs.Seats = append(certs.Seats, seat.Cert)
+		}
 	}
-	return serve.PublicTLS{}
+	return certs
 }
 
 // economize fits the runtime to a role until ctx ends. A ledger replica sets its processors itself.

@@ -23,6 +23,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/operator/log/wal"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/renewal"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -67,7 +68,9 @@ func Run(ctx context.Context, cfg Config, env serve.Env, app App) error {
 		g, running := errgroup.WithContext(context.WithoutCancel(ctx))
 		spawn := func(f func(context.Context)) { g.Go(func() error { f(running); return nil }) }
 		g.Go(func() error { return r.loop(running) })
-		g.Go(func() error { return r.listen(running, id, app) })
+		depot := renewal.OpenDepot(string(cfg.DataDir), id)
+		g.Go(func() error { return r.listen(running, id, app, depot) })
+		spawn(func(ctx context.Context) { depot.CopyFromPeers(ctx, cfg.Peers, env.Log) })
 		for _, l := range r.links {
 			spawn(func(ctx context.Context) { l.run(ctx, l.bulk) })
 			spawn(func(ctx context.Context) { l.run(ctx, l.control) })

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/log/merkle"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/renewal"
 	"larchmere.example/blindlot/internal/server/respond"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/server/session"
@@ -34,9 +35,10 @@ const (
 )
 
 // listen takes HTTP and sessions until ctx ends.
-func (r *replica) listen(ctx context.Context, id *mtls.Identity, app App) error {
-	config, h := PaceHandshakes(id.ServerConfig()), r.handler(ctx, app)
+func (r *replica) listen(ctx context.Context, id *mtls.Identity, app App, depot *renewal.Depot) error {
+	config, h := PaceHandshakes(id.ServerConfig()), r.handler(ctx, app, depot)
 	config.NextProtos = []string{session.Protocol}
+	depot.Offer(config)
 	sessions := &session.Server{Admit: config.VerifyConnection, Handler: h, Yield: true, Attend: func(caller *session.Caller) session.Listener {
 		return countedListener{app.Attend(caller), r.vitals, mtls.PeerOf(*caller.TLS())}
 	}}
@@ -44,12 +46,19 @@ func (r *replica) listen(ctx context.Context, id *mtls.Identity, app App) error 
 	if err != nil {
 		return err
 	}
-	return serve.LinksOn(ctx, &yielding{Listener: l}, config, h, func(conn *tls.Conn) { sessions.Accept(ctx, conn) })
+	return serve.LinksOn(ctx, &yielding{Listener: l}, config, h, func(conn *tls.Conn) {
+		if conn.ConnectionState().NegotiatedProtocol == renewal.Protocol {
+			go depot.Answer(conn) // LinksOn would close it for an expired certificate, while this function runs
+		} else {
+			sessions.Accept(ctx, conn)
+		}
+	})
 }
 
 // handler returns the replica's HTTP interface. Its requests end with ctx.
-func (r *replica) handler(ctx context.Context, app App) http.Handler {
+func (r *replica) handler(ctx context.Context, app App, depot *renewal.Depot) http.Handler {
 	mux := http.NewServeMux()
+	depot.Route(mux)
 	mux.Handle("GET /log/checkpoint", fallible(r.serveCheckpoint))
 	mux.Handle("GET /log/tile/", fallible(r.serveTile))
 	mux.Handle("GET /log/entry/{index}", fallible(r.serveEntry))

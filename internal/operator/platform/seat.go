@@ -80,7 +80,7 @@ func (p *Platform) newSeat(cfg SeatConfig) (*seat, error) {
 }
 
 func (s *seat) nodeTLS() (mtls.Material, error) {
-	return mtls.Files{Cert: s.config.Cert, Key: s.config.Key, Authorities: s.cfg.TLS.Authorities}.Read()
+	return mtls.Files{Cert: s.config.Cert, Key: s.config.Key, Authorities: s.cfg.TLS.Authorities, Renewals: s.cfg.TLS.Renewals}.Read()
 }
 
 // want sets what the seat should run.

@@ -7,12 +7,17 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/base/durable"
 	"larchmere.example/blindlot/internal/base/durable/hung"
 	"larchmere.example/blindlot/internal/base/durable/sweep"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/renewal"
 	"larchmere.example/blindlot/internal/server/serve"
 )
 
@@ -32,26 +37,51 @@ func ProcessEnv(now func() time.Time) func(name string) serve.Env {
 	}
 }
 
-// Run serves until ctx ends, and then drains. public returns the server's public listener, if it has one, so that
-// its certificate's expiry can be watched.
-func Run[C Config](ctx context.Context, configFile string, newEnv func(name string) serve.Env, public func(C) serve.PublicTLS,
+// Certificates says which ones a server has besides that of its "tls" section, and where it finds their renewals.
+type Certificates struct {
+	Public serve.PublicTLS
+	Seats  []config.Path
+	// Logs is empty for a witness, which is a party of its own.
+	Logs []serve.Endpoint
+}
+
+// Run serves until ctx ends, and then drains. Meanwhile it follows the config, and keeps the certificates renewed.
+func Run[C Config](ctx context.Context, configFile string, newEnv func(name string) serve.Env, certificates func(C) Certificates,
 	run func(context.Context, C, serve.Env) error,
 ) error {
-	return WithConfig(configFile, func(c C) error {
-		env := newEnv(c.Common().Name)
-		if err := env.ObserveCertificates(c.Common().TLS, public(c)); err != nil {
+	return open(configFile, func(loaded, c C, renewals *renewal.Set) error {
+		env, certs := newEnv(c.Common().Name), certificates(c)
+		env.Renewals = renewals
+		if err := env.ObserveCertificates(c.Common().TLS, certs.Public); err != nil {
 			return fmt.Errorf("%s: %w", configFile, err)
 		}
 		env.Needs("disk", func() error { return hung.Check(string(c.Common().DataDir)) })
+		var renewing sync.WaitGroup
+		defer renewing.Wait()
 		following, stop := context.WithCancel(ctx)
 		defer stop()
-		go followConfig(following, configFile, c, env)
+		go followConfig(following, configFile, loaded, env)
+		if len(certs.Logs) > 0 {
+			id, err := mtls.Load(c.Common().TLS)
+			if err != nil {
+				return fmt.Errorf("%s: %w", configFile, err)
+			}
+			files := append(certs.Seats, c.Common().TLS.Cert, certs.Public.Cert)
+			renewing.Go(func() {
+				renewal.Follower{Set: renewals, Identity: id, Files: files, Logs: certs.Logs, Log: env.Log}.Run(following)
+			})
+		}
 		return withAdmin(ctx, c.Common().Admin, env, func(ctx context.Context) error { return run(ctx, c, env) })
 	})
 }
 
 // WithConfig loads a config and holds the lock on its data folder, which two servers must never share.
 func WithConfig[C Config](configFile string, use func(C) error) error {
+	return open(configFile, func(_, c C, _ *renewal.Set) error { return use(c) })
+}
+
+// open is WithConfig. It gives the config both as it was loaded and with the renewals in the data folder.
+func open[C Config](configFile string, use func(loaded, c C, renewals *renewal.Set) error) error {
 	c, err := load[C](configFile)
 	if err != nil {
 		return err
@@ -62,7 +92,9 @@ func WithConfig[C Config](configFile string, use func(C) error) error {
 	}
 	defer lock.Close()
 	sweep.Tree(string(c.Common().DataDir))
-	return use(c)
+	loaded, renewals := c, renewal.Open(filepath.Join(string(c.Common().DataDir), renewal.OwnFile))
+	any(&c).(interface{ UseRenewals(mtls.Renewals) }).UseRenewals(renewals)
+	return use(loaded, c, renewals)
 }
 
 // LockDir creates dir if need be, and locks it until the result is closed or this process ends.

@@ -19,6 +19,8 @@ type Files struct {
 	Cert        config.Path     `json:"cert"`
 	Key         config.Path     `json:"key"`
 	Authorities []AuthorityFile `json:"authorities"`
+	// Renewals may be nil. No file can set it.
+	Renewals Renewals `json:"-"`
 }
 
 // An AuthorityFile names an authority's certificate and the roles that it may
@@ -51,7 +53,7 @@ func (f Files) Read() (m Material, err error) {
 		err = errors.Join(err, readErr)
 		return data
 	}
-	m.Cert, m.Key = read(f.Cert), read(f.Key)
+	m.Cert, m.Key = renewed(read(f.Cert), f.Renewals), read(f.Key)
 	for _, a := range f.Authorities {
 		m.Authorities = append(m.Authorities, Trusted{read(a.Cert), a.Roles})
 	}
@@ -82,7 +84,7 @@ func Load(f Files) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Cert, err)
 	}
-	id.pair.certFile, id.pair.keyFile = f.Cert, f.Key
+	id.pair.certFile, id.pair.keyFile, id.pair.renewals = f.Cert, f.Key, f.Renewals
 	id.files, id.read, id.last = f, time.Now(), m.Authorities
 	return id, nil
 }
@@ -159,6 +161,7 @@ func (id *Identity) Expiry() time.Time { return id.pair.Current().Leaf.NotAfter 
 // A KeyPair is a certificate and key that follow their files.
 type KeyPair struct {
 	certFile, keyFile config.Path
+	renewals          Renewals
 
 	mu     sync.Mutex
 	cert   *tls.Certificate
@@ -168,13 +171,20 @@ type KeyPair struct {
 
 const rereadEvery = 5 * time.Second
 
-// LoadKeyPair reads a certificate and its key.
-func LoadKeyPair(certFile, keyFile config.Path) (*KeyPair, error) {
-	cert, err := tls.LoadX509KeyPair(string(certFile), string(keyFile))
-	if err != nil {
+// LoadKeyPair reads a certificate and its key. renewals may be nil.
+func LoadKeyPair(certFile, keyFile config.Path, renewals Renewals) (k *KeyPair, err error) {
+	k = &KeyPair{certFile: certFile, keyFile: keyFile, renewals: renewals, read: time.Now()}
+	if k.cert, err = k.load(); err != nil {
 		return nil, fmt.Errorf("certificate %q: %w", certFile, err)
 	}
-	return &KeyPair{certFile: certFile, keyFile: keyFile, cert: &cert, read: time.Now()}, nil
+	return k, nil
+}
+
+func (k *KeyPair) load() (*tls.Certificate, error) {
+	certPEM, certErr := os.ReadFile(string(k.certFile))
+	keyPEM, keyErr := os.ReadFile(string(k.keyFile))
+	cert, err := tls.X509KeyPair(renewed(certPEM, k.renewals), keyPEM)
+	return &cert, cmp.Or(certErr, keyErr, err)
 }
 
 // Current returns the newest certificate that loaded. While a renewal has
@@ -184,8 +194,8 @@ func (k *KeyPair) Current() *tls.Certificate {
 	defer k.mu.Unlock()
 	if k.certFile != "" && time.Since(k.read) > rereadEvery {
 		k.read = time.Now()
-		if cert, err := tls.LoadX509KeyPair(string(k.certFile), string(k.keyFile)); err == nil {
-			k.cert = &cert
+		if cert, err := k.load(); err == nil {
+			k.cert = cert
 		} else if time.Since(k.warned) > time.Hour {
 			k.warned = k.read
 			slog.Warn("cannot read the certificate again, so the old one stays in use", "file", k.certFile, "error", err)

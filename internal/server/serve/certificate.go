@@ -40,7 +40,7 @@ func (c *PublicCert) Config() *tls.Config {
 
 // OpenCert reads the certificate of a relay or an issuer, and adds its metric to env.
 func (p PublicTLS) OpenCert(role mtls.Role, env Env) (*PublicCert, error) {
-	pair, err := mtls.LoadKeyPair(p.Cert, p.Key)
+	pair, err := mtls.LoadKeyPair(p.Cert, p.Key, env.Renewals)
 	if err != nil {
 		return nil, err
 	}

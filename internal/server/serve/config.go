@@ -28,6 +28,9 @@ type Config struct {
 // Common returns c, so that a role's config can be handled without its type.
 func (c Config) Common() Config { return c }
 
+// UseRenewals has the server's identity take its certificate from r, if that has a later one than the folder.
+func (c *Config) UseRenewals(r mtls.Renewals) { c.TLS.Renewals = r }
+
 // Validate checks the keys that every role needs.
 func (c Config) Validate() error {
 	switch {
@@ -72,7 +75,7 @@ type PublicTLS struct {
 // ServerConfig returns the listener's TLS config. It picks up a renewed
 // certificate without a restart.
 func (p PublicTLS) ServerConfig() (*tls.Config, error) {
-	pair, err := mtls.LoadKeyPair(p.Cert, p.Key)
+	pair, err := mtls.LoadKeyPair(p.Cert, p.Key, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"larchmere.example/blindlot/internal/base/machine"
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 // An Env is what a process gives the role that it runs. Make one with NewEnv.
@@ -23,6 +24,8 @@ type Env struct {
 	Metrics *prometheus.Registry
 	// Machine is nil, except in a test that runs the role on a simulated one.
 	Machine machine.Machine
+	// Renewals are those of the server's certificates, or nil if it fetches none.
+	Renewals mtls.Renewals
 
 	checks    *checks
 	followers *followers

@@ -27,7 +27,7 @@ func (e Env) ObserveCertificates(inner mtls.Files, public PublicTLS) error {
 			func() float64 { return float64(id.AuthorityExpiry().Unix()) })
 	}
 	if public.Cert != "" {
-		pair, err := mtls.LoadKeyPair(public.Cert, public.Key)
+		pair, err := mtls.LoadKeyPair(public.Cert, public.Key, e.Renewals)
 		if err != nil {
 			return err
 		}

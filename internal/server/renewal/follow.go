@@ -1,0 +1,130 @@
+package renewal
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/server/dial"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
+)
+
+// OwnFile is the name of a server's Set in its data folder.
+const OwnFile = "renewed-certificates"
+
+// A server asks ten times in what is left of its certificates' life, within these bounds. At the longest, 10,000
+// platforms cost the log about 20 handshakes a second.
+const shortestWait, longestWait = 20 * time.Second, 10 * time.Minute
+
+// A Follower fetches the renewals of one server's certificates.
+type Follower struct {
+	Set      *Set
+	Identity *mtls.Identity
+	// Files hold the certificates. One from a public authority never has a renewal.
+	Files []config.Path
+	Logs  []serve.Endpoint
+	Log   *slog.Logger
+}
+
+// Run asks until ctx ends. A server with an expired certificate asks at once.
+func (f Follower) Run(ctx context.Context) {
+	var warned time.Time
+	// A whole fleet may start together, so the first wait is any part of a period.
+	_, left := f.certificates()
+	for wait, retry := rand.N(max(1, min(left/10, longestWait))), time.Second; sleep.For(ctx, wait) == nil; {
+		if err := f.fetch(ctx); err != nil && ctx.Err() == nil && time.Since(warned) > time.Hour {
+			warned = time.Now()
+			f.Log.Warn("cannot fetch or store renewed certificates", "error", err)
+		}
+		if _, left = f.certificates(); left > 0 {
+			wait, retry = min(max(left/10, shortestWait), longestWait), time.Second
+		} else {
+			wait, retry = retry, min(2*retry, time.Minute)
+		}
+		wait -= rand.N(wait / 4)
+	}
+}
+
+// certificates returns the IDs of those in the files, and the time until the first runs out in spite of its renewals.
+func (f Follower) certificates() (ids []mtls.RenewalID, left time.Duration) {
+	left = 10 * longestWait
+	for _, file := range f.Files {
+		text, _ := os.ReadFile(string(file)) // whoever uses the file says why it cannot be read
+		block, _ := pem.Decode(text)
+		if block == nil {
+			continue
+		}
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			id := mtls.RenewalIDOf(cert)
+			_, end := f.Set.Latest(id)
+			ids, left = append(ids, id), min(left, max(time.Until(cert.NotAfter), time.Until(end)))
+		}
+	}
+	return ids, left
+}
+
+// fetch asks the replicas in a random order until one answers.
+func (f Follower) fetch(ctx context.Context) (failures error) {
+	ids, _ := f.certificates()
+	for _, i := range rand.Perm(len(f.Logs)) {
+		certs, err := ask(ctx, f.Identity, f.Logs[i], ids)
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", f.Logs[i].Name, err))
+			continue
+		}
+		certs = slices.DeleteFunc(certs, func(c *x509.Certificate) bool { return !slices.Contains(ids, mtls.RenewalIDOf(c)) })
+		receipt, err := f.Set.add(certs, f.Identity)
+		if receipt.Added > 0 {
+			f.Log.Info("fetched renewed certificates", "count", receipt.Added)
+		}
+		if receipt.Refused > 0 {
+			err = errors.Join(err, errors.New(receipt.Reason))
+		}
+		return err
+	}
+	return failures
+}
+
+func ask(ctx context.Context, id *mtls.Identity, replica serve.Endpoint, ids []mtls.RenewalID) ([]*x509.Certificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
+	defer cancel()
+	tcp, err := dial.TCP(ctx, net.Dialer{Timeout: 2 * time.Second}, replica.Address())
+	if err != nil {
+		return nil, err
+	}
+	defer tcp.Close()
+	defer context.AfterFunc(ctx, func() { tcp.Close() })()
+	config := id.ClientConfig(mtls.Peer{Role: mtls.Log})
+	config.NextProtos = []string{Protocol, mtls.Patient}
+	conn, request := tls.Client(tcp, config), binary.BigEndian.AppendUint32(nil, uint32(len(ids)))
+	for _, id := range ids {
+		request = append(request, id[:]...)
+	}
+	var size uint32
+	if _, err := conn.Write(request); err != nil {
+		return nil, err
+	} else if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	list, err := io.ReadAll(io.LimitReader(conn, int64(min(size, longestList))))
+	if err != nil {
+		return nil, err
+	} else if len(list) != int(size) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return Decode(list)
+}
