@@ -214,6 +214,9 @@ func (o *operator) restoreLog(step Step) error {
 	for _, m := range logs {
 		m.Wipe()
 	}
+	if o.Shape.Renewed {
+		o.Provision() // The log's renewals were on those disks, so its machines need their folders.
+	}
 	o.Must(o.insist(func() error {
 		logs[0].Wipe()
 		if err := o.RestoreLog(logs[0]); err != nil {

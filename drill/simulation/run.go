@@ -93,6 +93,7 @@ func (r *run) newEngine(config node.Config, boot launch.Boot) (node.Engine, erro
 func (r *run) historyFile() record.History { return record.History(filepath.Join(r.dir, "history")) }
 
 func (r *run) begin() {
+	r.Shape.outliveFolders(r.Fleet)
 	r.Shape.giveShifts(r.Fleet)
 	var rootErr, err error
 	r.root, rootErr = rootfile.Load(r.Folder.Device())

@@ -34,6 +34,8 @@ type Shape struct {
 	Restart config.Duration `json:"restart"`
 	// Model says that the nodes run the product's engine before the mock of vLLM.
 	Model bool `json:"model,omitempty"`
+	// Renewed says that the certificates in the machines' folders have expired, and their renewals are in the log.
+	Renewed bool `json:"renewed,omitempty"`
 }
 
 func drawShape(r *rand.Rand) Shape {
@@ -74,12 +76,18 @@ func (s Shape) topology() *topology.Topology {
 
 func (s Shape) options() fleet.Options {
 	opts := fleet.Options{Size: s.size(), Pools: s.pools(), Edit: func(t *topology.Topology) {
+		if s.Renewed {
+			t.CertificateLife = config.Duration(firstLife)
+		}
 		t.Controller.Restart = s.Restart
 		t.Controller.FirstKeysAge = config.Duration(2 * time.Hour) // so that an order can rotate them at once
 	}}
 	// Phones draw from a shift from 20 minutes before its hour.
 	if hour, changes := map[Layout]int{morning: 5, evening: 21}[s.Layout]; changes {
 		opts.Start = time.Date(2027, 1, 11, hour, 39, 15, 0, time.UTC)
+		if s.Renewed {
+			opts.Start = opts.Start.Add(-firstLife)
+		}
 	}
 	return opts
 }

@@ -17,6 +17,7 @@ var (
 	first      = flag.Uint64("first", 1, "the first of them")
 	slowEvery  = flag.Uint64("slow-every", 25, "one seed in so many is also played on a large fleet, with a machine that stutters")
 	modelEvery = flag.Uint64("model-every", 5, "one seed in so many, from the first, is also played with nodes that front a model server")
+	renewEvery = flag.Uint64("renewed-every", 20, "one seed in so many is also played after the certificates in the machines' folders have expired")
 	schedule   = flag.String("schedule", "", "a `file` with the schedule for TestSchedule")
 	failures   = flag.String("failures", "", "a `folder` that gets the schedule and the servers' log of each seed that fails")
 )
@@ -40,6 +41,9 @@ func TestSeeds(t *testing.T) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		if schedules[fmt.Sprint(seed)] = Draw(seed); seed%*slowEvery == 0 {
 			schedules[fmt.Sprint(seed, "-slow")] = DrawSlow(seed)
+		}
+		if seed%*renewEvery == 0 {
+			schedules[fmt.Sprint(seed, "-renewed")] = DrawRenewed(seed)
 		}
 		if (seed-*first)%*modelEvery == 0 {
 			schedules[fmt.Sprint(seed, "-model")] = DrawModel(seed)
