@@ -49,7 +49,6 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A short `drain` | `controller.AShortDrainTakesOutASeatThatAPhoneStillHolds`, `scenario.ARestartOfOverTwoMinutesCostsARedraw` | [Attempt](bugs/short-drain-costs-redraws.md) |
 | A model server outlives its platform | Script `model-server-outlives-platform` | [Not tried](bugs/starting-node-outlives-platform.md) |
 | A launch ends in mid-load | `model.TheLaunchAfterACrashIsEndedInMidLoad` | [Choice](large-seats.md) |
-| Unready gateways after two restarts | `gateway.AStaleLogLeavesAGatewayUnreadyThoughItAnswers`, with a stand-in for the log. None for issuers, which have the same check | Listed as a limit until a second reading found no reason why. No fix was tried |
 | An upgraded monitor's alert | `monitor.AnUpgradedMonitorMissesTheChipsThatItSkipped` | [Three designs, none built](bugs/upgraded-monitor-misses-chips.md) |
 | An idle second pool | `scenario.ASecondPoolOfTheSameModelStaysIdle` | Listed as a limit until a second reading found no reason why. No fix was tried |
 

@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -33,13 +34,15 @@ const (
 	monitorInterval = 2 * time.Second
 	// monitorPatience is ample for a checkpoint to get from one relay to the others.
 	monitorPatience = time.Minute
+	// verdictPatience is how long --once waits for proof, one way or the other.
+	verdictPatience = 10 * time.Second
 )
 
 func runMonitor(ctx context.Context, args []string) (err error) {
 	fs := newFlags("monitor")
 	configFile := fs.String("config", "", rootConfigUsage)
 	state := fs.String("state", "", "the monitor's own `folder`, made if missing")
-	once := fs.Bool("once", false, "read the log as it stands, and exit 0 if there is no alert")
+	once := fs.Bool("once", false, "read the log as it stands, and exit 0 if there is no alert and the log is seen to run")
 	listen := fs.String("listen", "", "the `address` at which to serve the public page and take checkpoints")
 	admin := fs.String("admin", "", "the `address` at which to serve health checks and metrics")
 	collateral := fs.String("collateral", "", collateralUsage)
@@ -83,6 +86,12 @@ func runMonitor(ctx context.Context, args []string) (err error) {
 		}
 	}
 	if *once {
+		// A relay that has just started cannot yet say whether the log runs.
+		for began := time.Now(); undecided(m.Report()) && time.Since(began) < verdictPatience && sleep.For(ctx, time.Second) == nil; {
+			if err := m.Sync(ctx); err != nil {
+				return err
+			}
+		}
 		m.Survey(ctx)
 		if err := ctx.Err(); err != nil {
 			return err
@@ -154,12 +163,17 @@ func deviceCheckpoints(shipped *trustroot.Root, dir string) ([][]byte, error) {
 	return append(conflicts, root.Note(memory.Checkpoint())), nil
 }
 
+// undecided reports whether there is no alert, and no proof that all is well either.
+func undecided(r *monitor.Report) bool { return len(r.Alerts) == 0 && !r.Summary.Well }
+
 func summarise(r *monitor.Report) error {
 	for _, f := range r.Alerts {
 		fmt.Println(f)
 	}
 	if len(r.Alerts) > 0 {
 		return fmt.Errorf("alerts in force: %d", len(r.Alerts))
+	} else if undecided(r) {
+		return fmt.Errorf("no alert, and no proof: %s", r.Summary.Verdict)
 	}
 	fmt.Printf("clean: no alert in log %s, of %d entries and root %s. %s %s\n", r.Origin, r.Checkpoint.Size, r.Checkpoint.Root, r.Summary.Running, r.Summary.Confirmed)
 	return nil

@@ -257,8 +257,14 @@ Or add the new machine under a name of its own, provision, start it, publish a t
 }
 
 // With returns the machines that have a role.
-func (t *Topology) With(role mtls.Role) []Machine {
-	return slices.DeleteFunc(slices.Clone(t.Machines), func(m Machine) bool { return m.Role != role })
+// Provisioning calls it for each of thousands of machines, so it copies no others.
+func (t *Topology) With(role mtls.Role) (list []Machine) {
+	for i := range t.Machines {
+		if t.Machines[i].Role == role {
+			list = append(list, t.Machines[i])
+		}
+	}
+	return list
 }
 
 // Endpoints returns the machines that have a role, as configs name them.

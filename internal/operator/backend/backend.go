@@ -23,7 +23,7 @@ func Open(cfg serve.Config, logs mirror.Config, ledgers ledger.ClientConfig, env
 	if b.Log, err = mirror.New(logs, b.ID, cfg.DataDir, env); err != nil {
 		return b, err
 	}
-	env.Needs("log", b.Log.Confirmed)
+	env.Needs("log", b.Log.InTouch)
 	if b.Ledger, err = ledger.NewClient(ledgers, b.ID, env); err != nil {
 		return b, err
 	}

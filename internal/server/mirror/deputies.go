@@ -19,6 +19,8 @@ import (
 
 const (
 	staleHeader = "Blindlot-Stale"
+	// unconfirmedHeader comes with it from a replica that has a leader, and lacks only the witnesses' word.
+	unconfirmedHeader = "Blindlot-Unconfirmed"
 	// leadsHeader marks the reply of the log's leader.
 	leadsHeader = "Blindlot-Leads"
 	// vouchedHeader marks a current deputy's reply. It gives the age of Mirror.vouched in milliseconds.

@@ -200,6 +200,8 @@ func (m *Mirror) poll(ctx context.Context, replica tiles.Client, etag string) (_
 	// with the reply waiting in its socket.
 	if live {
 		m.confirm(sent, header, m.leadOver(n.Cosigned))
+	} else if header.Get(unconfirmedHeader) != "" && n.Size >= held {
+		m.awaited.advance(sent)
 	}
 	return header, live, nil
 }

@@ -37,13 +37,21 @@ func QuorumWithin(s *view.Snapshot, maxAge time.Duration, now time.Time) bool {
 	return fresh >= max(s.Root().WitnessQuorum, 1)
 }
 
-// Confirmed fails once the mirror has long been out of touch with the log. It is a condition of
-// readiness for roles that must learn of new keys before the manifest expires.
+// Confirmed fails once the mirror has long been without a current replica's or deputy's word.
 func (m *Mirror) Confirmed() error {
 	if age := m.Age(); age > maxUnconfirmed {
 		return fmt.Errorf("no live log replica has confirmed the view for %v", age.Round(time.Second))
 	}
 	return nil
+}
+
+// InTouch is a condition of readiness for roles that must learn of new keys before the manifest expires. It is Confirmed, except
+// that it holds while the whole log waits for witnesses: no key can then be logged, and no other server is better off than this one.
+func (m *Mirror) InTouch() error {
+	if age, ok := m.awaited.age(); ok && age <= maxUnconfirmed {
+		return nil
+	}
+	return m.Confirmed()
 }
 
 // TLSRoots returns the authorities that the latest trust root names for relays and issuers, in PEM.

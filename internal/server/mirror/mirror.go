@@ -71,6 +71,8 @@ type Mirror struct {
 	// heard is when the newest request was sent that a replica in touch with its leader answered
 	// with no more than state holds, while witnesses still cosigned for the log. confirmed counts its later answers too, and those of a deputy that is current.
 	heard, confirmed moment
+	// awaited is when a replica that had a leader, and all that state holds, last said that the log waits for witnesses.
+	awaited moment
 	// vouched is when a live log or a quorum of witnesses last showed some server that state is the newest.
 	// Deputies pass it on unchanged, so that they cannot keep one another current.
 	vouched moment

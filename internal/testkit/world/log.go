@@ -105,6 +105,7 @@ func (w *World) serveCheckpoint(out http.ResponseWriter, r *http.Request) {
 	}
 	if stale {
 		out.Header().Set("Blindlot-Stale", "1")
+		out.Header().Set("Blindlot-Unconfirmed", "1")
 	}
 	out.Header().Set("ETag", latest.etag)
 	_, _ = out.Write(latest.note)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/server/hop"
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
@@ -71,7 +70,7 @@ func TestAGatewayDialsAtOnceWhenALinkThatHasLastedEnds(t *testing.T) {
 }
 
 // Two log replicas that restart together stay stale while there is no quorum of witnesses.
-func TestKnownIssueAStaleLogLeavesAGatewayUnreadyThoughItAnswers(t *testing.T) {
+func TestAGatewayStaysReadyWhileTheLogWaitsForWitnesses(t *testing.T) {
 	simulateUntapped(t, func(w *bed) {
 		w.engine = echo
 		readyAfter := func(d time.Duration) bool {
@@ -86,6 +85,8 @@ func TestKnownIssueAStaleLogLeavesAGatewayUnreadyThoughItAnswers(t *testing.T) {
 		if w.SetLogStale(false); !early || !readyAfter(10*time.Second) {
 			w.t.Fatal("the gateway is unready within the first minute, or once the log is confirmed")
 		}
-		known.Issue(w.t, !late, "after 65 s the gateway answers, and its readiness is %v", late)
+		if !late {
+			w.t.Error("after 65 s the gateway answers, and is unready")
+		}
 	})
 }
