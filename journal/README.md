@@ -133,6 +133,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [monitor-alerts](monitor-alerts.md): What the monitor takes for a rollout, and when it stops saying that all is well
 - [exact-quota](exact-quota.md): An exact quota
 - [keepers](keepers.md): An issuer's cost, whatever their number
+- [full-issuers](full-issuers.md): Why overloaded issuers collapsed, and refusing before the handshake
 - [issuers-in-faults](issuers-in-faults.md): Issuers beside a stopped shard, a break and a silent peer
 - [stand-in-keys](stand-in-keys.md): How phones and gateways get past a lost token key
 - [lives-in-the-log](lives-in-the-log.md): The log's side of a ledger that trusts no disk

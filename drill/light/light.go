@@ -45,10 +45,10 @@ type App interface {
 	Transport(ctx context.Context) (_ *lean.Transport, own bool)
 	// Sending is shown each message as it leaves.
 	Sending(ctx context.Context, r *lean.Request)
-	// HasToken reports whether TakeToken need not visit an issuer. If it must, it is called on a goroutine of its own.
+	// HasToken reports whether TakeToken need not visit an issuer. If it must, it is called on a goroutine of its own, and given a Visit.
 	// m is the manifest that the phone would pay under, or nil if that is not known yet.
 	HasToken(ctx context.Context, m *manifest.Manifest) bool
-	TakeToken(ctx context.Context, m *manifest.Manifest) (device.Token, error)
+	TakeToken(ctx context.Context, m *manifest.Manifest, visit Visit) (device.Token, error)
 }
 
 // A Fleet is what light phones share.

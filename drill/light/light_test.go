@@ -39,7 +39,7 @@ func (a testApp) Transport(context.Context) (*lean.Transport, bool) { return a.t
 func (testApp) Sending(context.Context, *lean.Request)              {}
 func (testApp) HasToken(context.Context, *manifest.Manifest) bool   { return true }
 
-func (testApp) TakeToken(_ context.Context, m *manifest.Manifest) (device.Token, error) {
+func (testApp) TakeToken(_ context.Context, m *manifest.Manifest, _ Visit) (device.Token, error) {
 	return device.Token{Epoch: m.Token.Epoch, Bytes: must(fabrictest.TokenKey().Mint(1))[0].Marshal()}, nil
 }
 

@@ -92,6 +92,12 @@ func (x *request) encode() (out lean.Request, err error) {
 	if _, own := fleet.App.Transport(x.run.ctx); !own {
 		return out, errPutAway
 	}
+	if x.Need == question.Issuer {
+		out = x.run.batch
+		out.Addr, _ = splitURL(x.Server)
+		out.Fresh, out.Ack = x.Fresh, x.Ack
+		return out, nil
+	}
 	out = lean.Request{
 		Fields: heartbeatField, QUIC: x.QUIC, Urgent: x.Urgent, Fresh: x.Fresh, Brief: x.Brief, AcceptPush: x.AcceptPush, Ack: x.Ack, ReplySize: x.ReplySize,
 		Priority: x.Priority,
@@ -149,7 +155,7 @@ func (x *request) Head(head lean.Head, pushed bool) {
 	if x.ackDue {
 		x.run.device.MissedAck(now)
 	}
-	if x.Need != question.ViewOnly {
+	if x.Need != question.ViewOnly && x.Need != question.Issuer {
 		x.reply = x.Open(&x.outer, x.viewToCome)
 	}
 }
@@ -199,6 +205,8 @@ func (x *request) Body(p []byte, end bool) {
 	case x.refusal != nil:
 		x.refusal.Body = io.NopCloser(bytes.NewReader(x.content))
 		result = x.Refusal(x.refusal)
+	case x.Need == question.Issuer:
+		x.run.signed, result = x.content, new(call.Result)
 	default:
 		offered, result = x.content, new(call.Result)
 	}

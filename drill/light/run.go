@@ -41,6 +41,10 @@ type run struct {
 	waitingSince time.Time // when the app last had something
 	// envelopes counts those that the present token has been sealed into.
 	envelopes int
+
+	// batch is what a visit sends to each issuer, and signed is the reply.
+	batch  lean.Request
+	signed []byte
 }
 
 // now reads a light phone's clocks. Its wall clock is never wrong.
@@ -170,10 +174,10 @@ func (r *run) takeToken() {
 	case !r.asking:
 		r.call.GotToken(device.Token{}) // The question itself fetches a light phone's first tokens.
 	case app.HasToken(r.ctx, m):
-		took(app.TakeToken(r.ctx, m))
+		took(app.TakeToken(r.ctx, m, nil))
 	default:
 		go func() {
-			t, err := app.TakeToken(r.ctx, m)
+			t, err := app.TakeToken(r.ctx, m, r.visit)
 			r.fleet.Loop.Post(func() {
 				took(t, err)
 				r.step()

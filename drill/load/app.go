@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"sync"
 
+	"larchmere.example/blindlot/drill/light"
 	"larchmere.example/blindlot/drill/light/lean"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
@@ -80,25 +81,36 @@ func (l lightApp) HasToken(ctx context.Context, m *manifest.Manifest) bool {
 	return a.tokensLeft > 0 && l.g.tokens.has(m)
 }
 
-func (l lightApp) TakeToken(ctx context.Context, m *manifest.Manifest) (device.Token, error) {
-	a, bought := sessionOf(ctx).asking, !l.HasToken(ctx, m)
-	if bought {
-		toIssuer, hangUp := l.g.toIssuers(a.link)
-		defer hangUp()
-		if err := l.g.tokens.fetchUnder(ctx, toIssuer, m.Token, firstBatch); err != nil {
-			return device.Token{}, err
-		}
+func (l lightApp) TakeToken(ctx context.Context, m *manifest.Manifest, visit light.Visit) (device.Token, error) {
+	a, pool := sessionOf(ctx).asking, &l.g.tokens
+	if visit != nil {
+		return l.buy(ctx, a, m, visit)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.tokensLeft--
-	if bought {
-		a.tokensLeft = math.MaxInt
-	}
-	if taken := l.g.tokens.take(l.g.tokens.under(m), 1); len(taken) > 0 {
+	if taken := pool.take(pool.under(m), 1); len(taken) > 0 {
 		return taken[0], nil
 	}
 	return device.Token{}, errNoToken
+}
+
+// buy fetches a batch for a phone that has no token. The phone keeps one, and the pool gets the rest.
+func (l lightApp) buy(ctx context.Context, a *asking, m *manifest.Manifest, visit light.Visit) (device.Token, error) {
+	via := lean.New(l.g.loop)
+	via.Use(a.link)
+	defer via.HangUp()
+	tokens, err := l.g.tokens.buy(m.Token, firstBatch, func(header http.Header, body []byte) ([]byte, error) {
+		return visit(ctx, via, header, body)
+	})
+	if err != nil {
+		return device.Token{}, err
+	}
+	l.g.tokens.add(tokens[1:])
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.tokensLeft = math.MaxInt
+	return tokens[0], nil
 }
 
 var errNoToken = problem.New(problem.Unavailable, "the drill's pool has no token")

@@ -108,7 +108,8 @@ func (a *asking) run() {
 
 // borrowTokens gives the phone the first of the tokens that it would have had.
 func (a *asking) borrowTokens() {
-	switch q := a.plan; {
+	switch q, empty := a.plan, a.g.Plan.Tokens.EmptyShare; {
+	case q.State == workload.Warm && empty > 0 && a.rand.Float64() < empty:
 	case q.State == workload.Warm:
 		a.tokensLeft = math.MaxInt
 	case q.State == workload.Stale && !q.Targeted:

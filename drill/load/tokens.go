@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"larchmere.example/blindlot/drill/direct"
@@ -243,7 +244,7 @@ func (p *tokenPool) refillOnce(ctx context.Context, via http.RoundTripper) {
 		via = own
 	}
 	switch err := p.fetchUnder(ctx, via, p.keyToRefill(), refillBatch); {
-	case errors.Is(err, problem.Overloaded):
+	case errors.Is(err, problem.Overloaded), errors.Is(err, syscall.ECONNRESET): // A wallet takes both for an overload.
 		_ = timing.Sleep(ctx, time.Now().Add(overloadRest))
 	case err != nil:
 		_ = timing.Sleep(ctx, time.Now().Add(failureRest))
@@ -292,33 +293,41 @@ func (p *tokenPool) newRequest(key *token.PublicKey, count int) (tokenRequest, e
 }
 
 func (p *tokenPool) fetchUnder(ctx context.Context, via http.RoundTripper, current manifest.TokenKey, count int) error {
+	tokens, err := p.buy(current, count, func(header http.Header, body []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, requestLimit)
+		defer cancel()
+		return direct.Exchange(ctx, via, anyOf(p.g.Root.Issuers)+token.RequestPath, header, body)
+	})
+	p.add(tokens)
+	return err
+}
+
+// buy gets a batch through post, which takes a request to the issuers.
+func (p *tokenPool) buy(current manifest.TokenKey, count int, post func(http.Header, []byte) ([]byte, error)) ([]device.Token, error) {
 	key, keyErr := p.parseKey(current.Key)
 	account, accountErr := p.g.newAccount()
 	if err := errors.Join(keyErr, accountErr); err != nil {
-		return err
+		return nil, err
 	}
 	request, err := p.newRequest(key, count)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
 	header := http.Header{"Content-Type": {token.BatchRequestType}, "Authorization": {"Bearer " + account}}
-	reply, err := direct.Exchange(ctx, via, anyOf(p.g.Root.Issuers)+token.RequestPath, header, request.Body())
+	reply, err := post(header, request.Body())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	signed, err := request.Finalize(reply)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	tokens := make([]device.Token, len(signed))
 	for i, t := range signed {
 		tokens[i] = device.Token{Epoch: current.Epoch, Bytes: t.Marshal()}
 	}
-	p.add(tokens)
 	if current.Epoch <= p.g.fleet.view().Manifest().Token.Epoch { // A reserve stands for earlier days' purchases.
 		p.noteIssued(len(tokens))
 	}
-	return nil
+	return tokens, nil
 }

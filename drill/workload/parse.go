@@ -202,6 +202,7 @@ func (c *checker) fleet(w *Workload) {
 
 func (c *checker) tokens(t Tokens) {
 	c.that(t.IssuePerSpend >= 0, "tokens.issue_per_spend is negative")
+	c.that(0 <= t.EmptyShare && t.EmptyShare <= 1, "tokens.empty_share must be from 0 to 1")
 	c.share("tokens.replayed", t.Replayed)
 	c.share("tokens.raced", t.Raced)
 	c.share("tokens.invalid", t.Invalid)

@@ -150,12 +150,14 @@ type Class struct {
 // Tokens sets the rate of issuance, and of requests that misuse a token.
 type Tokens struct {
 	IssuePerSpend float64 `json:"issue_per_spend"`
-	Replayed      float64 `json:"replayed"`
-	ReplayDelayS  Dist    `json:"replay_delay_s"`
-	Raced         float64 `json:"raced"`
-	RaceCopies    int     `json:"race_copies"`
-	Invalid       float64 `json:"invalid"`
-	Expired       float64 `json:"expired"`
+	// EmptyShare is the share of warm phones that have no token, as after a break of the ledger.
+	EmptyShare   float64 `json:"empty_share,omitempty"`
+	Replayed     float64 `json:"replayed"`
+	ReplayDelayS Dist    `json:"replay_delay_s"`
+	Raced        float64 `json:"raced"`
+	RaceCopies   int     `json:"race_copies"`
+	Invalid      float64 `json:"invalid"`
+	Expired      float64 `json:"expired"`
 }
 
 // Clients describes phones' links and bad habits.

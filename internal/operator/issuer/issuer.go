@@ -29,7 +29,6 @@ import (
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/server/admit"
 	"larchmere.example/blindlot/internal/server/cors"
-	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -149,7 +148,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	})
 
 	gate := admit.New(env, s.workers.delay)
-	l, err := sock.Listen(ctx, c.Public.Listen)
+	l, err := gate.Listen(ctx, c.Public.Listen)
 	if err != nil {
 		return err
 	}

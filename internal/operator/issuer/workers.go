@@ -75,6 +75,9 @@ func (w *workers) sign(ctx context.Context, key *signer.Key, blinded []token.Blo
 }
 
 func (w *workers) awaitCore(ctx context.Context, n int) bool {
+	if ctx.Err() != nil { // The select would give a free core to half of the phones that have left.
+		return false
+	}
 	w.waiting.Add(int64(n))
 	defer w.waiting.Add(-int64(n))
 	select {

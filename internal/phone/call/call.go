@@ -290,8 +290,5 @@ func (c *Call) Yielded(now Time) {
 // Reason returns why the call has not reached its goal so far.
 func (c *Call) Reason() error { return publicError(c.machine.Reason()) }
 
-// RetryAfter returns the wait that a server asked for, if Reason is that it is overloaded.
-func (c *Call) RetryAfter() time.Duration { return c.machine.RetryAfter() }
-
 // Limit returns the steady time at which the call gives up, unless a chunk comes first.
 func (c *Call) Limit() time.Time { return c.machine.Limit() }

@@ -143,20 +143,27 @@ func issuerFault(resp *http.Response) question.Fault {
 	}
 }
 
-// An OverloadError carries an issuer's Retry-After through the refiller.
-type OverloadError struct {
-	Err        error
-	RetryAfter time.Duration
+// An overloadError carries an issuer's Retry-After through the refiller.
+type overloadError struct {
+	error
+	retryAfter time.Duration
 }
 
-func (e OverloadError) Error() string { return e.Err.Error() }
-func (e OverloadError) Unwrap() error { return e.Err }
+func (e overloadError) Unwrap() error { return e.error }
+
+// VisitError returns what the refiller is told of a visit to the issuers that has ended with err.
+func (c *Call) VisitError(err error) error {
+	if errors.Is(err, Busy) {
+		return overloadError{err, c.machine.RetryAfter()}
+	}
+	return err
+}
 
 // TokenFault judges an error of the refiller's.
 func TokenFault(err error) question.Fault {
 	_, ofAccountToken := errors.AsType[*wallet.AccountError](err)
 	_, ofStorage := errors.AsType[*device.StorageError](err)
-	overload, overloaded := errors.AsType[OverloadError](err)
+	overload, overloaded := errors.AsType[overloadError](err)
 	public, isPublic := errors.AsType[*Error](err)
 	switch {
 	case errors.Is(err, wallet.ErrNoAccount), ofAccountToken && errors.Is(err, Unauthorized):
@@ -171,7 +178,7 @@ func TokenFault(err error) question.Fault {
 	case ofStorage && !errors.Is(err, context.DeadlineExceeded):
 		return Final(StorageError(err))
 	case overloaded:
-		return question.Fault{Cause: question.Overloaded, Err: public, RetryAfter: overload.RetryAfter}
+		return question.Fault{Cause: question.Overloaded, Err: public, RetryAfter: overload.retryAfter}
 	case isPublic && (public.Code == Unauthorized || public.Code == Barred || public.Code == QuotaExceeded):
 		return Final(public)
 	case isPublic && public.Code != Offline:

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"net/url"
 	"time"
 
@@ -232,11 +231,7 @@ func (c *Client) askIssuers(ctx context.Context, home pool.Tag, request wallet.R
 			request.Header.Set("Connection", "close")
 		}
 	}
-	err := r.drive()
-	if errors.Is(err, call.Busy) {
-		return call.OverloadError{Err: err, RetryAfter: r.call.RetryAfter()}
-	}
-	return err
+	return r.call.VisitError(r.drive())
 }
 
 // connectIssuer opens a connection for a device's first tokens, which can be asked for only once a manifest names their key.

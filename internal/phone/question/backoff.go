@@ -55,6 +55,8 @@ type backOff struct {
 
 	resets       []*request // those whose connections were reset
 	slowestReset time.Duration
+	// visitPause doubles without bound with each visit that full issuers refuse, since each costs them up to three connections.
+	visitPause time.Duration
 }
 
 // count notes one more failure in a row.
@@ -84,7 +86,7 @@ func (m *Machine) pause(now time.Time, f Facts, relay string, fault Fault) {
 		m.giveUp()
 		return
 	}
-	wait := m.jitter(m.doubled(b.failures - quickTries))
+	wait := m.jitter(max(m.doubled(b.failures-quickTries), b.visitPause))
 	if f.Strained && fault.Cause != Overloaded && fault.Cause != PartMissing { // A node that waits for a part shows that there is no outage.
 		wait *= strainedPauses
 	}

@@ -77,7 +77,7 @@ func (m *Machine) NoToken(now time.Time, f Facts, fault Fault) {
 	// Several issuers have failed already, so this is no first failure.
 	m.backOff.failures = max(m.backOff.failures, quickTries)
 	if fault.Cause == Overloaded {
-		m.backOff.standing = waiting
+		m.backOff.standing, m.backOff.visitPause = waiting, max(2*m.backOff.visitPause, time.Second)
 	}
 	m.pause(now, f, "", fault)
 }
@@ -178,7 +178,8 @@ func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	}
 	m.reason.note(fault)
 	switch {
-	case fault.Reset && m.countReset(now, f, r):
+	case fault.Reset && (m.countReset(now, f, r) || r.need == Issuer && m.backOff.standing == turnedAway):
+		m.reason.RetryAfter = finalWait // so that issuers' resets also end the question that waits for their tokens
 		m.giveUp()
 	case r.need == Issuer && fault.Expired && m.backOff.standing == turnedAway:
 		m.giveUp()

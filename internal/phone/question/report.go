@@ -85,7 +85,7 @@ func (m *Machine) catchUp() {
 }
 
 // GotToken reports that the question has the token that TakeToken asked for.
-func (m *Machine) GotToken() { m.token = unspent }
+func (m *Machine) GotToken() { m.token, m.backOff.visitPause = unspent, 0 }
 
 // Sealed reports that the envelope may leave.
 func (m *Machine) Sealed() {

@@ -6,13 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/door"
 	"larchmere.example/blindlot/internal/wire/joint"
 )
 
 // ServeHTTP serves a request that net/http has read. It sends no heartbeats.
 func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	maps.Copy(w.Header(), s.Origins.Fields(req))
-	v := s.screen(req, &phone{source: sourceOf(req.RemoteAddr)})
+	v := s.screen(req, &phone{source: door.SourceOf(req.RemoteAddr)})
 	if v.answer != nil {
 		v.answer.ServeHTTP(w, req)
 		return

@@ -20,6 +20,7 @@ import (
 
 	"larchmere.example/blindlot/internal/relay/quic/loop"
 	"larchmere.example/blindlot/internal/server/cors"
+	"larchmere.example/blindlot/internal/server/door"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/wire/handshake"
@@ -75,7 +76,7 @@ func (s *Server) Serve(ctx context.Context, addr string, config *tls.Config) err
 	config = config.Clone()
 	config.NextProtos = []string{handshake.Protocol, "h2"}
 	config.DynamicRecordSizingDisabled = true
-	tcp, err := listenTCP(ctx, addr, s.Gate)
+	tcp, err := door.Listen(ctx, addr, s.Gate.Connection)
 	if err != nil {
 		return err
 	}

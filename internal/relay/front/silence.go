@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/periodic"
+	"larchmere.example/blindlot/internal/server/door"
 	"larchmere.example/blindlot/internal/server/link/sock"
 	"larchmere.example/blindlot/internal/wire/timing/servertiming"
 )
@@ -18,7 +19,7 @@ const (
 	// On a link with a deep queue it has silenceTrips round trips, which cover a lost packet and the loss of its repeat.
 	silenceTrips = 6
 	// longestSilence bounds that. It is also the kernel's own limit, which holds once a connection has been closed.
-	longestSilence = 30 * time.Second
+	longestSilence = door.LongestSilence
 	// sweepEvery is how often connections are checked for silence.
 	sweepEvery = 200 * time.Millisecond
 )

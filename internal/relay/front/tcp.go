@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larchmere.example/blindlot/internal/server/door"
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/link/sock"
@@ -50,19 +51,19 @@ func (s *Server) accept(l net.Listener, config *tls.Config, h2 *sock.Handoff) {
 			time.Sleep(5 * time.Millisecond) // out of descriptors, until a connection ends
 			continue
 		}
-		go s.greet(socket.(admitted), config, h2)
+		go s.greet(socket.(door.Admitted), config, h2)
 	}
 }
 
-func (s *Server) greet(socket admitted, config *tls.Config, h2 *sock.Handoff) {
+func (s *Server) greet(socket door.Admitted, config *tls.Config, h2 *sock.Handoff) {
 	under, err := sock.New(socket.Socket)
 	if err != nil {
 		return
 	}
 	s.watch.add(under)
 	c := &conn{tls: tls.Server(under, config), sock: under, server: s}
-	c.from.paid.Store(socket.paid)
-	c.from.source = sourceOf(socket.RemoteAddr().String())
+	c.from.paid.Store(socket.Paid)
+	c.from.source = door.SourceOf(socket.RemoteAddr().String())
 	c.reading.Store(true)
 	c.progress.Mark()
 	s.Crowd.Add(c)

@@ -4,25 +4,16 @@ import (
 	"container/heap"
 	"math/rand/v2"
 	"net/netip"
+
+	"larchmere.example/blindlot/internal/server/door"
 )
 
 // This file keeps one host from filling a server. Thousands of phones may share an address, so none has a limit.
 // But a full server gives a newcomer a place of the source that holds most, if that holds over twice what the newcomer's does.
 // Only proved addresses count, so nobody can have another's connections closed by forging its address.
 
-const (
-	// siteBits is the prefix of IPv6 addresses that count as one source. One customer is often given so many.
-	siteBits = 48
-	// victimDraws is how many of a source's connections are compared, to choose the one to close.
-	victimDraws = 16
-)
-
-// Source returns what a remote address has in common with all that count as the same host.
-func Source(remote netip.AddrPort) netip.Addr {
-	addr := remote.Addr().Unmap()
-	site, _ := addr.Prefix(min(addr.BitLen(), siteBits)) // that many bits exist
-	return site.Addr()
-}
+// victimDraws is how many of a source's connections are compared, to choose the one to close.
+const victimDraws = 16
 
 // Outranks reports whether an attempt may take a place from a source that holds so many.
 func (a Attempt) Outranks(held int) bool { return held > 2*a.held+1 }
@@ -47,7 +38,7 @@ type place struct {
 }
 
 func (s *sources) heldBy(p Path) int {
-	if from := s.byAddr[Source(p.Remote)]; from != nil {
+	if from := s.byAddr[door.Source(p.Remote)]; from != nil {
 		return len(from.places)
 	}
 	return 0
@@ -65,7 +56,7 @@ func (s *sources) add(c *Conn, p *place) {
 	if p.source != nil {
 		return
 	}
-	addr := Source(c.Path().Remote)
+	addr := door.Source(c.Path().Remote)
 	from := s.byAddr[addr]
 	if from == nil {
 		from = &source{addr: addr}

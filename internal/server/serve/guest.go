@@ -24,6 +24,7 @@ type webGuest struct {
 	handlers atomic.Int32 // that are running. Before and after one, net/http only waits for the guest
 	blocked  atomic.Int32 // reads of a body and writes of a response that are under way
 	progress Progress
+	paid     atomic.Bool // see Paid
 }
 
 func (g *webGuest) Waiting() (time.Duration, bool) {
@@ -41,10 +42,20 @@ func (g *webGuest) Dismiss() {
 
 type guestKey struct{}
 
+// Paid reports whether a request was admitted with its connection. It does so only once for each connection.
+func Paid(r *http.Request) bool {
+	g, ok := r.Context().Value(guestKey{}).(*webGuest)
+	return ok && g.paid.Swap(false)
+}
+
 // attend makes c look after a server's connections, and gives every read and write on them a deadline.
 func (c *Crowd) attend(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		g := &webGuest{conn: conn}
+		if secured, ok := conn.(*tls.Conn); ok {
+			_, paid := secured.NetConn().(paidConn)
+			g.paid.Store(paid)
+		}
 		g.progress.Mark()
 		c.add(conn, g)
 		return context.WithValue(ctx, guestKey{}, g)

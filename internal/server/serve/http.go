@@ -76,7 +76,20 @@ func listenTCP(ctx context.Context, addr string) (net.Listener, error) {
 
 type quiet struct{ net.Listener }
 
-func (l quiet) Accept() (net.Conn, error) { return sock.Quiet(l.Listener.Accept()) }
+func (l quiet) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	paid := false
+	if admitted, ok := c.(interface{ Admission() (sock.Socket, bool) }); ok {
+		c, paid = admitted.Admission()
+	}
+	if c, err = sock.Quiet(c, err); err == nil && paid {
+		return paidConn{c}, nil
+	}
+	return c, err
+}
+
+// A paidConn is a connection whose first request was admitted with it.
+type paidConn struct{ net.Conn }
 
 // maxStreams bounds the requests on one HTTP/2 connection. Each holds memory, so
 // only a caller with a certificate may open many.

@@ -1,4 +1,4 @@
-package front
+package door
 
 import (
 	"bytes"
@@ -21,12 +21,12 @@ type listener struct {
 	file   *os.File
 	raw    syscall.RawConn
 	addr   net.Addr
-	gate   Gate
+	judge  Judge
 	closed atomic.Bool
 }
 
 // gatedListener takes over l.
-func gatedListener(l *net.TCPListener, gate Gate) (net.Listener, error) {
+func gatedListener(l *net.TCPListener, judge Judge) (net.Listener, error) {
 	defer l.Close()
 	fd, err := duplicate(l)
 	if err != nil {
@@ -36,25 +36,25 @@ func gatedListener(l *net.TCPListener, gate Gate) (net.Listener, error) {
 	// Connections inherit these options.
 	err = errors.Join(
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(longestSilence.Milliseconds())),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(LongestSilence.Milliseconds())),
 	)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	raw, _ := file.SyscallConn() // it fails only for a nil file
-	return &listener{file: file, raw: raw, addr: l.Addr(), gate: gate}, nil
+	return &listener{file: file, raw: raw, addr: l.Addr(), judge: judge}, nil
 }
 
-// Accept returns the next connection that the gate admits.
+// Accept returns the next connection that the Judge admits.
 func (l *listener) Accept() (net.Conn, error) {
 	for {
 		fd, err := l.accept()
 		if err != nil {
 			return nil, err
 		}
-		paid, ok := l.gate.Connection(func() time.Duration { return waited(fd) }, func() (netip.Addr, refusal.Priority) { return peekHello(fd) })
+		paid, ok := l.judge(func() time.Duration { return waited(fd) }, func() (netip.Addr, refusal.Priority) { return peekHello(fd) })
 		if ok {
-			return admitted{socket{os.NewFile(fd, "tcp"), peerOf(fd)}, paid}, nil
+			return Admitted{socket{os.NewFile(fd, "tcp"), peerOf(fd)}, paid}, nil
 		}
 		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0) // its hello is unread, so the phone gets a reset
 	}
@@ -82,7 +82,7 @@ func peekHello(fd uintptr) (source netip.Addr, p refusal.Priority) {
 	if err == nil && bytes.Contains(hello[:n], begunName) {
 		p = refusal.Begun
 	}
-	return sourceOf(socket{peer: peerOf(fd)}.RemoteAddr().String()), p
+	return SourceOf(socket{peer: peerOf(fd)}.RemoteAddr().String()), p
 }
 
 // peerOf returns a connection's remote address, or nil if it has been reset.
@@ -119,7 +119,7 @@ func (l *listener) Close() error {
 	return l.file.Close()
 }
 
-// A socket is an accepted connection. The relay has no use for its ports or its local address.
+// A socket is an accepted connection. Its server has no use for its ports or its local address.
 type socket struct {
 	*os.File
 	peer net.IP

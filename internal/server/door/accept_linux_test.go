@@ -1,4 +1,4 @@
-package front
+package door
 
 import (
 	"net"
@@ -12,7 +12,6 @@ import (
 
 // A timingGate admits every connection, and notes how long it waited.
 type timingGate struct {
-	Gate
 	waited time.Duration
 }
 
@@ -27,7 +26,7 @@ func TestTheGateLearnsHowLongAConnectionHasWaited(t *testing.T) {
 		t.Fatal(err)
 	}
 	gate := new(timingGate)
-	l, err := gatedListener(tcp.(*net.TCPListener), gate)
+	l, err := gatedListener(tcp.(*net.TCPListener), gate.Connection)
 	if err != nil {
 		t.Fatal(err)
 	}
