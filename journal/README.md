@@ -141,6 +141,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [replacement-ids](replacement-ids.md): A replacement has a random ID
 - [judged-once](judged-once.md): Judging a question once
 - [one-bucket](one-bucket.md): One bucket, and a door for hellos
+- [under-the-knee](under-the-knee.md): Holding an overload just under the knee
 - [lost-data-that-stays](lost-data-that-stays.md): Why each remaining case of lost data stays
 
 ## Running a fleet
