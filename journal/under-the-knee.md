@@ -59,7 +59,7 @@ These are three runs of `knee.json` at `d3936089`, on one quiet guest. Cells giv
 | 4,000 a second on 20 cores; `cuts.py` | Not measured on this code |
 
 On three cores of a busy guest, one run held 650 to 750 answers a second at a p99 of 108 to 179 ms for 25 s, of a most of 876. It gave the aim up when neighbours took the cores.
-At `small`, on cores that other work shared, `surge` passed. `overload` failed with a goodput of 0.767, and `faults-in-overload` failed. Each ran once, with an aim of 7 ms where 6 shipped, and with no run of the old code beside it.
+At `small`, on cores that other work shared, `surge` passed. `overload` failed with a goodput of 0.767, and `faults-in-overload` met its rows but failed, since its starved generator never asked 6 questions. Each ran once, with an aim of 7 ms where 6 shipped, and with no run of the old code beside it.
 
 ## The tests
 
