@@ -28,6 +28,15 @@ So a recall is a call of its own, which begins as if a chunk had come. Wherever 
 
 In the simulated fleet, 20 kills at random points each gave the next process the same bytes, with one sealed token and one run. In one such run 12 came before the first byte, and 6 in mid-answer.
 
+## What a second reader found
+
+| Case, in the simulated fleet | What happened | Now |
+|---|---|---|
+| The model fails in mid-answer, or its server crashes, and the user asks again as the error advises | Each retry read the same half answer and the same error, for ten minutes | The device erases the secret at any error that the node has sealed. The node could not do it: the first call may have yet to learn of a crash, and would send its question again |
+| A backup is restored after three more readings | Its counter was behind, so each of the next calls failed after 60 s | The counter also follows the clock |
+| A second call under the same name | The first is refused as `replayed` until its patience ends, after 30 to 64 s. Two that began within 150 ms both ran | Unchanged, and in the manual. A gateway can say `replayed` too, so the first call cannot stop at that word |
+| A question that moves seats; 30 apps that come back during a rollout | Each got the same answer, or a whole new one once its node had gone | Tests hold that |
+
 ## A call's own times
 
 A pause of 1.5 s at the gateways gave the same details as a fast question. Stages overlap, so timing each request would not add up.

@@ -39,7 +39,7 @@ type KeepEvidence struct{ Conflict *view.Conflict }
 // ReviewEvidence follows a good view, which may refute such evidence. Own is the device's checkpoint.
 type ReviewEvidence struct{ Own treehead.Tree }
 
-// KeepAnswer asks to store a named answer's secret, before the envelope leaves. Report a failure with Abort.
+// KeepAnswer asks to store a named answer's secret, before the envelope leaves, or with no secret to erase it. Report a failure with Abort.
 type KeepAnswer struct{ device.Answer }
 
 // Done ends the call, whose open requests the driver must abort. Err is nil if it has reached its goal, and otherwise an [*Error].

@@ -31,7 +31,7 @@ type answer struct {
 	content   []byte // what Chunk has not returned
 }
 
-func (a *answer) hasHead() bool { return a.decoder != nil && a.decoder.HasHead() }
+func newAnswer() answer { return answer{decoder: framed.NewResponseDecoder()} }
 
 // Whole reports whether the answer has ended well.
 func (c *Call) Whole() bool { return c.answer.state == answerWhole }
@@ -58,15 +58,18 @@ func (c *Call) Chunk(now Time, r *Request, chunk seal.Chunk) (content []byte, mo
 		c.attempt.state = attemptStarted
 	}
 	c.lap(now, false)
-	hadHead := c.answer.hasHead()
+	hadHead := c.answer.decoder.HasHead()
 	content, failure := c.answer.take(chunk, &c.question)
-	if c.answer.hasHead() {
+	if c.answer.decoder.HasHead() {
 		c.noteKept(now, !hadHead)
 	}
 	c.machine.Chunk(now.Steady, r.ID, c.answer.delivered)
 	if len(chunk.Content) > 0 {
 		c.advanced = now.Steady
 		c.machine.Running()
+	}
+	if c.question.Named && (failure != nil || c.Whole() && failedStatus(c.answer.decoder.Response.Status)) {
+		c.enqueue(KeepAnswer{}) // Or each retry would read this failure again.
 	}
 	if failure != nil {
 		if failure.Cause == question.Final {
@@ -92,9 +95,6 @@ func (a *answer) take(chunk seal.Chunk, q *Question) (content []byte, _ *questio
 	a.ended = chunk.Last || chunk.Failure != nil
 	if chunk.Failure != nil {
 		return nil, new(nodeFault(chunk.Failure))
-	}
-	if a.decoder == nil {
-		a.decoder = framed.NewResponseDecoder()
 	}
 	var err error
 	a.content, err = a.decoder.Append(a.content, chunk.Content, chunk.Last)

@@ -156,7 +156,7 @@ func (c *Call) sealEnvelope(at time.Time, action question.Seal) {
 		}}
 		c.notify(c.attempt.seal)
 		if secret, counter := c.seat.sealed.Secret(); c.question.Named {
-			c.enqueue(KeepAnswer{device.Answer{Secret: secret[:], Counter: counter, Sealed: at}})
+			c.enqueue(KeepAnswer{device.Answer{Secret: secret[:], Counter: counter}})
 		}
 	}))
 }
@@ -197,7 +197,7 @@ func (c *Call) restart(action question.Restart) {
 		c.newSecret()
 	}
 	c.seat.sealed.Restart()
-	c.answer = answer{}
+	c.answer = newAnswer()
 }
 
 // A Destination says where a question went, and what had been verified when it was last sealed.

@@ -128,7 +128,7 @@ func (d *Device) Begin(now Time, driver Driver, spec question.Call) *Call {
 	spec.Jitter = func(d time.Duration) time.Duration { return rand.N(max(d, 0) + 1) }
 	return &Call{
 		device: d, driver: driver, goal: spec.Goal, machine: question.New(spec, now.Steady),
-		began: now.Steady, advanced: now.Steady,
+		began: now.Steady, advanced: now.Steady, answer: newAnswer(),
 	}
 }
 

@@ -308,7 +308,7 @@ func (c *Call) leaveSeat() {
 	c.seat.recipient = nil
 	c.prepared.work = nil
 	c.question.Request.Part = nil
-	c.answer = answer{}
+	c.answer = newAnswer()
 }
 
 // admit verifies a bundle for the question's seat.

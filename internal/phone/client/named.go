@@ -44,8 +44,8 @@ func (c *Client) lookUp(ctx context.Context, name string, q *call.Question) (n n
 func (r *run) keepAnswer(a device.Answer) {
 	ctx, cancel := r.storageContext()
 	defer cancel()
-	details := newDetails(r.call.Destination())
-	a.Key = r.named.key
+	details := r.details()
+	a.Key, a.Sealed = r.named.key, r.client.now()
 	a.Receipt, _ = json.Marshal(naming{Details: details, Receipt: details.Receipt}) // These fields always encode.
 	kept, err := device.KeepAnswer(ctx, r.client.opts.Storage, a)
 	if r.named.refused = !kept; err != nil {
@@ -53,14 +53,13 @@ func (r *run) keepAnswer(a device.Answer) {
 	}
 }
 
-// details is for a question whose answer has begun.
-func (a *asking) details() (d Details) {
-	if d = a.named.Details; a.question.Recall != nil {
-		d.Receipt, d.Draws, d.Attempts = a.named.Receipt, 0, 0
-	} else {
-		d = newDetails(a.call.Destination())
+// details is for a question that has been sealed, by this call or by the one that it recalls.
+func (r *run) details() Details {
+	d := r.named.Details
+	if d.Receipt, d.Draws, d.Attempts = r.named.Receipt, 0, 0; r.call.Destination().Recipient != nil {
+		d = newDetails(r.call.Destination())
 	}
-	head, _ := a.call.Response()
-	d.LingerRefused = a.named.refused || head.Header.Get(layout.LingerField) != ""
+	head, _ := r.call.Response()
+	d.LingerRefused = r.named.refused || head.Header.Get(layout.LingerField) != ""
 	return d
 }

@@ -19,8 +19,8 @@ const (
 	answersRecord, slotRecord = "answers", "answer-%03x"
 	// A sender may take one of maxAnswers slots while it has fewer than are free, so that none can fill them.
 	maxAnswers = 1024
-	// counterStep is more messages than one call sends.
-	counterStep = 1 << 16
+	// counterStep is more messages than one call sends. A counter also takes a step each stepTime, so a restored backup's is not behind.
+	counterStep, stepTime = 1 << 16, 100 * time.Millisecond
 )
 
 // An Answer is what a later process needs to read a named answer again.
@@ -58,7 +58,7 @@ func ChangeAnswers(s Storage, now time.Time, change func([]Answer) ([]Answer, er
 	return err
 }
 
-// KeepAnswer stores an answer in place of any with its Key, unless its sender has no room. A crash leaves the old one or the new.
+// KeepAnswer stores an answer in place of any with its Key, unless it has no secret or its sender no room. A crash leaves the old one or the new.
 func KeepAnswer(ctx context.Context, s Storage, a Answer) (kept bool, _ error) {
 	stored := false
 	err := locked(ctx, s, func() error {
@@ -73,7 +73,7 @@ func KeepAnswer(ctx context.Context, s Storage, a Answer) (kept bool, _ error) {
 				a.Slot++
 			}
 			all = slices.DeleteFunc(all, func(other Answer) bool { return slices.Equal(other.Key, a.Key) })
-			if stored = own < maxAnswers-len(all); !stored {
+			if stored = a.Secret != nil && own < maxAnswers-len(all); !stored {
 				return all, nil
 			}
 			a.Counter += counterStep
@@ -89,6 +89,7 @@ func TakeUpAnswer(ctx context.Context, s Storage, key []byte, now time.Time) (An
 	if err := locked(ctx, s, func() error {
 		return ChangeAnswers(s, now, func(all []Answer) (_ []Answer, err error) {
 			if i := slices.IndexFunc(all, func(a Answer) bool { return slices.Equal(a.Key, key) }); i >= 0 {
+				all[i].Counter = max(all[i].Counter, uint32(max(now.Sub(all[i].Sealed), 0)/stepTime)*counterStep)
 				found, all[i].Counter = all[i], all[i].Counter+counterStep
 				found.Receipt, err = s.Load(fmt.Sprintf(slotRecord, found.Slot))
 			}

@@ -9,7 +9,7 @@ import (
 func TestNoSenderFillsTheTableOfAnswers(t *testing.T) {
 	s, st, now := new(Memory), NewState(), time.Now()
 	keep := func(sender byte, n int) bool {
-		kept, err := KeepAnswer(t.Context(), s, Answer{Key: st.AnswerKey([32]byte{sender}, [32]byte{byte(n), byte(n >> 8)}), Sealed: now, Receipt: []byte{byte(n)}})
+		kept, err := KeepAnswer(t.Context(), s, Answer{Key: st.AnswerKey([32]byte{sender}, [32]byte{byte(n), byte(n >> 8)}), Secret: []byte{1}, Sealed: now, Receipt: []byte{byte(n)}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -31,9 +31,13 @@ func TestTheFirstFormatOfAnswersOpens(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := &Memory{records: map[string][]byte{answersRecord: record, "answer-00a": []byte("receipt")}}
-	for _, counter := range []uint32{65537, 65537 + counterStep} {
-		a, err := TakeUpAnswer(t.Context(), s, []byte("key"), time.Date(2027, 1, 1, 0, 39, 0, 0, time.UTC))
-		if err != nil || string(a.Secret) != "secret" || a.Counter != counter || string(a.Receipt) != "receipt" {
+	const late = 39 * 600 * counterStep
+	for _, c := range []struct {
+		minute  int
+		counter uint32
+	}{{0, 65537}, {-1, 65537 + counterStep}, {39, late}, {39, late + counterStep}} {
+		a, err := TakeUpAnswer(t.Context(), s, []byte("key"), time.Date(2027, 1, 1, 0, c.minute, 0, 0, time.UTC))
+		if err != nil || string(a.Secret) != "secret" || a.Counter != c.counter || string(a.Receipt) != "receipt" {
 			t.Errorf("got %+v, %v", a, err)
 		}
 	}
