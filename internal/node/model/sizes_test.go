@@ -53,7 +53,7 @@ func (f *flushes) tick(last bool) {
 	f.rooms = append(f.rooms, layout.Bucket(len(bhttp.AppendContent(plain, make([]byte, taken), last)), room))
 }
 
-const sizedTicks = 12
+const sizedTicks = 20
 
 // flushesOf plays an answer that has one token, and then so many in each tick.
 func flushesOf(t *testing.T, s *standIn, model, reason string, perTick int, delta func(tick int) string) *flushes {
@@ -73,9 +73,9 @@ func flushesOf(t *testing.T, s *standIn, model, reason string, perTick int, delt
 			}
 			send(w, events.String())
 		}
-		send(w, ended(reason)+done)
+		send(w, ended(reason)+`data: {"choices":[],"usage":{"prompt_tokens":99999,"completion_tokens":9999,"total_tokens":109998}}`+"\n\n"+done)
 	}
-	q := &node.Question{Method: "POST", Path: chat.Path, Body: []byte(chatOf("q", `"stream":true`)), Pad: out.Add}
+	q := &node.Question{Method: "POST", Path: chat.Path, Body: []byte(chatOf("q", `"stream":true,"stream_options":{"include_usage":true}`)), Pad: out.Add}
 	if err := s.Answer(t.Context(), q, out); err != nil {
 		t.Fatal(err)
 	}
@@ -87,6 +87,9 @@ func TestSizesShowNeitherAnAnswersScriptNorThatItIsACall(t *testing.T) {
 		"words": func(text string, _ bool) string { return `{"content":"` + text + `"}` },
 		"reasoning": func(text string, first bool) string {
 			return `{"` + map[bool]string{true: "content", false: "reasoning_content"}[first] + `":"` + text + `"}`
+		},
+		"reasoning first": func(text string, first bool) string {
+			return `{"` + map[bool]string{true: "reasoning_content", false: "content"}[first] + `":"` + text + `"}`
 		},
 		"a call": func(text string, first bool) string {
 			name := map[bool]string{true: `"name":"record_a_medicine_and_its_usual_dose",`}[first]
@@ -100,7 +103,7 @@ func TestSizesShowNeitherAnAnswersScriptNorThatItIsACall(t *testing.T) {
 	}
 	simulate(t, func(t *testing.T, s *standIn) {
 		for _, model := range []string{"m", "meta-llama/Llama-3.1-8B-Instruct"} {
-			for perTick := 1; perTick <= 130; perTick += 1 + perTick/8 {
+			for perTick := 1; perTick <= 130; perTick += 1 + perTick/16 {
 				var want []int
 				for kind, delta := range kinds {
 					for script, token := range scripts {
