@@ -5,6 +5,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/server/mtls"
 )
 
 func TestTheAppTeamSignsATrialThatReleasedProgramsSkip(t *testing.T) {
@@ -39,5 +41,24 @@ func TestTheAppTeamSignsATrialThatReleasedProgramsSkip(t *testing.T) {
 	}
 	if ended := accept("--end-trial", next); strings.Contains(ended, "trial") {
 		t.Errorf("the trial has not ended:\n%s", ended)
+	}
+}
+
+func TestATrialWaitsForALeaderThatKeepsIt(t *testing.T) {
+	takeTurn(t)
+	f := startOld(t, buildCommit(t, lastRelease), 6)
+	team, next := f.takeKeysOffline(), f.publish(`{"slots": 5}`)
+	eventually(t, func() error { return f.relaysHave(f.status().LogSize) })
+	proposal := team.draft([]int{1, 3}, "--add", next, "--trial", next, "--trial-seats", "0-1")
+	wantFailure(t, run("approval", "publish", "--dir", f.dir, proposal), 1, "upgrade every replica of the log")
+
+	for _, p := range f.processes(mtls.Log) {
+		f.kill(p.Name)
+		f.restart(p.Name)
+		f.awaitLive(6)
+	}
+	succeed(t, "approval", "publish", "--dir", f.dir, proposal)
+	if status := succeed(t, "status", "--dir", f.dir); !strings.Contains(status, "trial of release "+next) {
+		t.Errorf("the status has no trial:\n%s", status)
 	}
 }

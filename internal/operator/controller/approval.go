@@ -19,7 +19,8 @@ import (
 func (l *leader) approval(*http.Request, struct{}) (api.ApprovalState, error) {
 	s := l.state.Load()
 	return api.ApprovalState{
-		InForce: s.manifest.Approval, Trials: trials.Of(s.manifest, s.root), RootKeys: s.root.RootKeys, RootThreshold: s.root.RootThreshold, Now: l.now(),
+		InForce: s.manifest.Approval, Trials: trials.Of(s.manifest, s.root), KeepsTrials: true,
+		RootKeys: s.root.RootKeys, RootThreshold: s.root.RootThreshold, Now: l.now(),
 	}, nil
 }
 

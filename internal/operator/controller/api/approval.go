@@ -38,6 +38,8 @@ type ApprovalState struct {
 	Trials        trials.List           `json:"trials,omitempty"`
 	RootKeys      []manifest.OfflineKey `json:"root_keys"`
 	RootThreshold int                   `json:"root_threshold"`
+	// KeepsTrials is false from a leader of release 3c689641, which would log an approval without its trials.
+	KeepsTrials bool `json:"keeps_trials,omitempty"`
 	// Now is the controller's time.
 	Now time.Time `json:"now"`
 }
@@ -52,8 +54,18 @@ func (c *Client) Approval(ctx context.Context) (ApprovalState, error) {
 // Approve logs an approval. The controller refuses one that enlarges the roster,
 // with problem.Conflict, until enough of its seats are well.
 func (c *Client) Approve(ctx context.Context, order ApprovalOrder) (Effect, error) {
+	if len(order.Trials.List) > 0 {
+		if state, err := c.Approval(ctx); err != nil {
+			return Effect{}, err
+		} else if !state.KeepsTrials {
+			return Effect{}, errLeaderDropsTrials
+		}
+	}
 	return call[Effect](ctx, c, "approve", order, orderPatience)
 }
+
+var errLeaderDropsTrials = errors.New("the log's leader runs an earlier release, which would drop this approval's trials. " +
+	"Nothing has changed: upgrade every replica of the log, then publish the same file again")
 
 // The rest of this file is for a development fleet, whose folder also holds the
 // app team's offline keys. There the operator's orders sign the approval that
@@ -112,7 +124,7 @@ func trialsFor(next *manifest.Approval, state ApprovalState, r Rollout) trials.L
 	table, _ := pool.TableOf(next) // The controller refuses an approval whose pools cannot be read.
 	list := state.Trials.Under(table.Pools, state.Now)
 	name, err := PoolFor(r.Pool, r.Release, table.Pools)
-	if len(r.Except) == 0 || r.Back || err != nil {
+	if len(r.Except) == 0 || r.Back || err != nil || !state.KeepsTrials {
 		return list
 	}
 	roster, signed := table.Pools[table.Pools.Index(name)].Roster, list.Find(r.Release, state.Now).Seats
