@@ -53,8 +53,8 @@ func TestATrialEndsWhileNoControllerAnswers(t *testing.T) {
 	id := mtlstest.New(t).Identity(mtls.Platform, "platform")
 	synctest.Test(t, func(t *testing.T) {
 		orders := map[attest.Seat]attest.Measurement{1: {'B'}}
-		// A port that cannot be parsed fails at once, with no use of the network.
-		p := &Platform{controller: api.NewPlatformClient([]serve.Endpoint{{Name: "log", Addr: "127.0.0.1:none"}}, id), releases: &releases{}}
+		// A port that is too high fails at once. One with a name would go to the resolver, which outlives the simulated clock.
+		p := &Platform{controller: api.NewPlatformClient([]serve.Endpoint{{Name: "log", Addr: "127.0.0.1:65536"}}, id), releases: &releases{}}
 		p.seats = []*seat{{status: api.SeatHealth{Seat: 1, Running: orders[1], Ready: true}}}
 		p.cfg.DataDir = config.Path(t.TempDir())
 		p.saveOrders(map[attest.Seat]attest.Measurement{1: {'A'}})
