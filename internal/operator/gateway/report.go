@@ -21,7 +21,8 @@ func (s *seats) report(ctx context.Context, control *api.Client, rest func() api
 	var sentAt time.Time
 	var directory uint64
 	probed := probeTimes{}
-	for awaitLook(ctx) == nil {
+	for looked := time.Now(); awaitLook(ctx, looked) == nil; {
+		looked = time.Now()
 		reached := s.reached()
 		// A gateway that has not tried every seat would report seats as lost that are not.
 		if !s.settled.Load() || reached == sent && time.Since(sentAt) < servertiming.GatewayReport-lookEvery/2 {
@@ -50,9 +51,9 @@ const relinkTime = time.Second
 
 // awaitLook waits until the next look. Nodes close the links of a gateway that was paused, so one that
 // wakes that late waits for relinkTime more, and does not report its own trouble as theirs.
-func awaitLook(ctx context.Context) error {
-	began := time.Now()
-	if err := sleep.For(ctx, lookEvery); err != nil || time.Since(began) < nodePatience.Dead {
+// The time counts from the last look, since a pause may also begin while a report waits for its reply.
+func awaitLook(ctx context.Context, last time.Time) error {
+	if err := sleep.For(ctx, lookEvery); err != nil || time.Since(last) < nodePatience.Dead {
 		return err
 	}
 	return sleep.For(ctx, relinkTime)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -28,5 +29,17 @@ func TestAStandingDoubtCostsAtMostAThousandProbesASecond(t *testing.T) {
 		if first != doubted || repeated != want {
 			t.Errorf("of %d seats in doubt, %d were probed at once, and there were %d more probes in 10 s", doubted, first, repeated)
 		}
+	}
+}
+
+func TestAPauseDuringAReportPutsOffTheNext(t *testing.T) {
+	// The wait for a leader that never replies is no pause.
+	for took, want := range map[time.Duration]time.Duration{servertiming.GatewayReport: lookEvery, time.Minute: lookEvery + relinkTime} {
+		synctest.Test(t, func(t *testing.T) {
+			ended := time.Now()
+			if err := awaitLook(t.Context(), ended.Add(-took)); err != nil || time.Since(ended) != want {
+				t.Errorf("after a report that took %v it waited %v, want %v: %v", took, time.Since(ended), want, err)
+			}
+		})
 	}
 }
