@@ -86,7 +86,7 @@ var advice = map[Code]string{
 // Advice returns what a patient can do about c, in English. An app translates it by the code.
 func (c Code) Advice() string { return advice[c] }
 
-var errStranded = errors.New("the node of this sender's unnamed chats is out of service, and no redraw is left for them. " +
+var errStranded = errors.New("the node of this sender's unnamed chats is out of service or has gone back to an earlier release, and no redraw is left for them. " +
 	"They may fail for up to a day, unless it returns. A chat that is named with the header Blindlot-Chat, or WithChat, gets another node")
 
 // An Error is what every failed call returns. Its text holds no part of a question,

@@ -114,3 +114,30 @@ func TestASenderWithNoMoveLeftWaitsOutAShortEviction(t *testing.T) {
 		p.unnamedChat().mustSay("Hi")
 	})
 }
+
+// A seat that goes back may have been lent to weaker software, so a sender with no move left must not follow it.
+func TestASenderWithNoMoveLeftIsToldOfARollback(t *testing.T) {
+	simulateChats(t, 12, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		next := f.NewRelease("next")
+		f.Log.Append(next, f.Log.Manifest())
+		f.Log.Update(func(m *manifest.Manifest) {
+			m.Releases = append(m.Releases, next.Measurement())
+			f.Approve(m)
+			for i := range m.Seats {
+				m.Seats[i].Release = 1
+			}
+		})
+		f.Rekey()
+		seat := p.unnamedChat().mustSay("Hi").Seat
+		p.settle()
+		p.change(func(st *device.State) { st.Draws.Ties[0].Moves = draw.MaxDailyMoves })
+		f.Log.Update(func(m *manifest.Manifest) { m.Seats[seat].Release = 0 })
+		f.Rekey()
+		time.Sleep(time.Minute)
+		_, err := p.unnamedChat().say("And now?")
+		if text := fmt.Sprint(err); !strings.Contains(text, "earlier release") || !strings.Contains(text, blindlot.ChatHeader) || f.Started() != 1 {
+			t.Errorf("%d questions ran, and it got %v", f.Started(), err)
+		}
+		p.chat().mustSay("Hi")
+	})
+}
