@@ -68,7 +68,7 @@ No run broke a promise. **Answers, errors and evictions now hold, and the waits 
 | Cause | Evidence | Cure |
 |---|---|---|
 | Relays moved most of their load to whichever gateway was quickest, and it then had a queue | The 775 and the 1,298 ms. Load went round the three gateways in about 12 s | We first blamed the fading share of pairs, and had it rise again at the old load. That was not enough. Relays now move to a nearly full gateway at a twentieth of the pace |
-| All three gateways get a queue in the same second | The 1,101, the 1,543 and the 995 ms. In the second, each asked for 140 to 200 chunks a second again, so we take it that the nodes' cores stalled | None. Those requests, their replies and the pings take all the spare room for a second or two |
+| All three gateways get a queue in the same second | The 1,101, the 1,543 and the 995 ms. In the second, each asked for 140 to 200 chunks a second again, so we take it that the nodes' cores stalled | Those requests, their replies and the pings took all the spare room for a second or two. Since these runs, a burst of late pieces [gets more time](#at-60000-questions-a-second) |
 | The backlog of the cut's first seconds lasts to its end, and the returning gateway takes 5 s to make its links | Two of the last three runs still had a p99 of over 2 s at the cut's end | None |
 
 **The seats that rested** were, we think, the first of a starved process's nodes to have streamed for long enough to time their ticks. The others reported no lateness, and counted as prompt. They are now left out of the comparison.
@@ -77,6 +77,27 @@ We first left them out always, and a stuttering machine in an idle pool then no 
 **The cut's first 15 s are still slow,** with a p99 of 3 to 9 s. Pairs reach only new answers, and those seconds also bring the resumes, the roll calls and a third of the prepared questions' moves.
 
 In the simulation a gateway has 85% of the packets that it needs, counted both ways. Of 320 questions it answered 182 to 262 on credit alone and 241 to 295 with pairs, in ten runs each. We had guessed 90% for pairs. With only 40 nodes, chunks already share datagrams.
+
+## At 60,000 questions a second
+
+`zone-full` on `f1a80924` answered 72% in the cut, with 500,000 questions open and a p99 of 25 s. Its hosts lost up to 58% of their time to others. **The limits hardly acted.** The run kept no gateway's metrics, so we infer the causes.
+
+| What the run shows | What we infer | Change |
+|---|---|---|
+| Under a tenth of the real clients' questions had a failed envelope, and a tenth of the envelopes took over 1.6 s to reach their nodes. Gateways' hosts had no idle time, and no live ledger replica was given up | A host that is short of processors gives each socket a turn. Pongs and votes, which were our measure, wait for one, and the relays' heavy links fall seconds behind | The gateway also times its busiest relays' links, while it has other evidence of trouble of its own. Relays can be late by themselves, so the window keeps a third of its places whatever happens |
+| Each gateway used 1.55 of its host's four cores. The tunnel and the host took the rest | Its share of the processors never reached the 80% that brings pairs | A wait of 50 ms for a turn brings them too |
+| Gateways took 4,000 to 16,000 datagrams a second where 37,000 were due, and the most stolen took a third of their share before the cut | Nodes counted pieces that were only late as lost, and fell back to TCP, which costs more and has no pairs | The two below |
+
+A model of one loop, with 200 links and 800 answers, stalls twice a second and loses no packet. Cells give the pieces that took the link, and those that were asked for.
+
+| Stalls of up to | Before | The gateway says which pieces were only late | A burst of late pieces gets 100 ms more | Both |
+|---|---|---|---|---|
+| 100 ms | 0; 4.6% | 0; 4.6% | 0; 0 | 0; 0 |
+| 300 ms | 34%; 7.9% | 0; 11.9% | 0; 5.6% | 0; 5.6% |
+| 600 ms | 51%; 9.3% | 0; 16.7% | 35%; 10.3% | 0; 13.8% |
+
+Our first model, in which what was held up came a tick after the stall, showed no fall back at all. **No run of that size has tested these changes.**
+That run also evicted live seats that gateways still reached, whose platforms had them as not ready. We take it that their starved nodes missed two polls, and left that as it is.
 
 ## Evictions
 

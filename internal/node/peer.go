@@ -109,6 +109,8 @@ func (p *peer) takeFrame(b *link.Batch, kind byte, stream uint32, payload []byte
 	case p.sender == nil:
 	case kind == datagram.FrameConfirm:
 		p.sender.Confirm()
+	case kind == datagram.FrameLate:
+		p.sender.Late()
 	case kind == datagram.FrameResend:
 		missing, err := datagram.ParseRange(payload)
 		if err != nil {

@@ -154,8 +154,10 @@ func (g *gateway) serve(ctx context.Context, addr string, id *mtls.Identity, h h
 			c.Close()
 			return
 		}
-		l := link.New(c, link.Options{Accept: g.acceptor(), Watcher: watcher})
-		defer g.limits.join(peer.Name, l)()
+		l, leave := g.limits.join(peer.Name, func(echo func(time.Duration)) *link.Link {
+			return link.New(c, link.Options{Accept: g.acceptor(), Watcher: watcher, Echo: echo})
+		})
+		defer leave()
 		g.relays.Run(l)
 	})
 	link.Drain(serve.DrainTime, &g.underWay)
@@ -173,8 +175,13 @@ const behindAfter = 3 * time.Second
 
 // announce ends a tick, and tells the relays of any change in the gateway's state.
 func (g *gateway) announce(r admit.Reading) {
-	queue, load, open := g.networkLoad(), r.Load(), g.underWay.Load()
-	g.pairs.step(queue, r.Busy, open)
+	queue, load, open := max(g.networkLoad(), g.relayLoad()), r.Load(), g.underWay.Load()
+	// Others may be using the processors that the gateway seems to have left. That costs pairs at once, and questions only if a queue follows.
+	var turn float64
+	if open >= leastWindow {
+		turn = float64(r.Turn) / float64(fullQueue)
+	}
+	g.pairs.step(max(queue, turn), r.Busy, open)
 	g.seats.upkeep.step(g.pairs.value() > 0, open)
 	g.limits.divide(g.window.step(queue, open))
 	if queue >= 1 { // The limits hold a shorter one, and each change of the load costs a packet on every link.

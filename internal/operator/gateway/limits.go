@@ -3,6 +3,8 @@ package gateway
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"larchmere.example/blindlot/internal/server/hop"
 	"larchmere.example/blindlot/internal/server/link"
@@ -22,10 +24,13 @@ type account struct {
 	links []*link.Link
 	open  int64
 	told  hop.Limit
+
+	trip  relayTrip
+	timed atomic.Pointer[link.Link] // the one that lag last pinged
 }
 
-// join counts a link among its relay's, until leave is called.
-func (ls *limits) join(relay string, l *link.Link) (leave func()) {
+// join makes a link with the Options.Echo that it is given, and counts it among its relay's until leave is called.
+func (ls *limits) join(relay string, newLink func(echo func(time.Duration)) *link.Link) (l *link.Link, leave func()) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	if ls.relays == nil {
@@ -36,10 +41,11 @@ func (ls *limits) join(relay string, l *link.Link) (leave func()) {
 		a = new(account)
 		ls.relays[relay] = a
 	}
+	l = newLink(func(trip time.Duration) { a.trip.add(trip, a.timed.Load() == l) })
 	if a.links = append(a.links, l); a.told != hop.NoLimit {
 		l.SendFrameLater(hop.FrameLimit, a.told.Append(nil))
 	}
-	return func() {
+	return l, func() {
 		ls.mu.Lock()
 		defer ls.mu.Unlock()
 		if a.links = slices.DeleteFunc(a.links, func(other *link.Link) bool { return other == l }); len(a.links) == 0 {

@@ -134,8 +134,8 @@ func (s *nodeStream) handle(e *event, p []byte) {
 		s.deliver(p, e.last, s.onStride(e.leave))
 	case gotPiece, gotDatagram:
 		piece := datagram.Piece{Offset: e.offset, Next: e.next, Last: e.last, Data: p}
-		if e.kind == gotDatagram {
-			l.pieces.NoteDatagram(&s.response, piece)
+		if e.kind == gotDatagram && l.pieces.NoteDatagram(&s.response, piece) {
+			s.link.SendFrameLater(datagram.FrameLate, nil) // It is ahead of any further request.
 		}
 		s.takePiece(piece, e.leave)
 	case gotCredit:

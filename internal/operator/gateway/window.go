@@ -8,6 +8,8 @@ const (
 	// It starts at firstShare of the open requests, and never has fewer places than leastWindow:
 	// a queue that so few answers do not cure has another cause.
 	firstShare, leastWindow = 0.9, 64
+	// For the same reason it keeps at least leastShare of the places that it started with.
+	leastShare = 1.0 / 3
 	// For each 1 by which the queue is over its aim, the window is smaller by squeeze at once, and by drift more in each tick.
 	squeeze, drift = 0.25, 0.003
 	// After calmTicks with no queue the window grows by a further drift in each tick, and it ends once half of it is unused.
@@ -28,7 +30,8 @@ type window struct {
 
 	// Only step uses these.
 	size     float64 // at which the queue has been at its aim
-	unqueued int     // ticks in a row
+	least    float64
+	unqueued int // ticks in a row
 }
 
 func (w *window) queuedLately() bool { return w.lately.Load() > 0 }
@@ -48,13 +51,14 @@ func (w *window) step(queue float64, open int64) int64 {
 		return 0
 	case w.size == 0:
 		w.size = firstShare * float64(open)
+		w.least = max(leastShare*w.size, leastWindow)
 	case queue < aim:
 		// Places that nobody uses show nothing of the capacity.
 		w.size = min(w.size*(1+drift*(aim-queue+float64(max(w.unqueued-calmTicks, 0)))), max(w.size, 2*float64(open)))
 	case open <= w.places.Load()*11/10: // Above that, the last cut has yet to show.
 		w.size *= 1 - drift*min(queue-aim, 2)
 	}
-	w.size = max(w.size, leastWindow)
-	w.places.Store(int64(max(w.size/(1+squeeze*(queue-aim)), leastWindow)))
+	w.size = max(w.size, w.least)
+	w.places.Store(int64(max(w.size/(1+squeeze*(queue-aim)), w.least)))
 	return w.places.Load()
 }

@@ -36,3 +36,10 @@ func TestAQueueThatFewAnswersDoNotCureRefusesNoLightLoad(t *testing.T) {
 		t.Errorf("it has %d places", places)
 	}
 }
+
+func TestAQueueThatTheWindowDoesNotCureLeavesAThirdOfItsPlaces(t *testing.T) {
+	var w window
+	if places := w.play(10_000, 5, 10_000); places < 2999 || places > 3000 {
+		t.Errorf("it has %d places", places)
+	}
+}

@@ -30,6 +30,8 @@ const (
 	FrameShift = 9
 	// FramePairs goes to the node, and says whether the streams that follow should send two ticks' pieces in each datagram. It has no stream.
 	FramePairs = 11
+	// FrameLate goes to the node, and says that a piece which the gateway asked for has come as a datagram after all. It has no stream or payload.
+	FrameLate = 13
 )
 
 const (

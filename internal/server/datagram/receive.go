@@ -19,6 +19,10 @@ const (
 	graceGrowth   = 16
 	maxExtraGrace = time.Second
 	needlessEvery = 250
+	// Loss takes pieces one by one. If over leastBurst, and over one in burstShare of the responses, are late at once with no gap,
+	// something has stalled. Those all get burstWait more, which a phone's patience still covers.
+	leastBurst, burstShare = 8, 50
+	burstWait              = 100 * time.Millisecond
 	// firstRetry is the wait before a second request, and doubles with each. The link loses no
 	// request, but a node that was itself late had nothing to send for the first.
 	firstRetry = 18 * time.Millisecond
@@ -42,6 +46,7 @@ type Response[T any] struct {
 	place     int32   // one more than its index in the Receiver, or zero
 	earlySize int32   // what early counts against maxEarly
 	asked     uint8   // requests since bytes were last delivered
+	putOff    bool    // it has had its burstWait since then
 	ended     bool    // the last piece has been delivered, or Forget was called
 	early     []Piece // those that start after have, by offset, each with its own copy of the data
 }
@@ -50,20 +55,22 @@ type Response[T any] struct {
 // for all its links. The zero Receiver is ready for use.
 type Receiver[T any] struct {
 	// due says when to ask for more of each open response. A tick scans it all, which is cheaper than a timer for each chunk.
-	due  []time.Duration
-	open []*Response[T]
+	due     []time.Duration
+	open    []*Response[T]
+	overdue []int // only Overdue uses it
 	// extraGrace follows how late datagrams have been.
 	extraGrace time.Duration
 }
 
-// NoteDatagram comes before Take, for a piece that a datagram has brought.
-func (r *Receiver[T]) NoteDatagram(s *Response[T], p Piece) {
+// NoteDatagram comes before Take, for a piece that a datagram has brought. It reports whether that was asked for and only late.
+func (r *Receiver[T]) NoteDatagram(s *Response[T], p Piece) (late bool) {
 	step := graceStep + r.extraGrace/graceGrowth
-	if s.asked > 0 && s.distance(p) == 0 || s.distance(p) < 0 {
+	if late = s.asked > 0 && s.distance(p) == 0 || s.distance(p) < 0; late {
 		r.extraGrace = min(r.extraGrace+step, maxExtraGrace)
 	} else {
 		r.extraGrace = max(r.extraGrace-step/needlessEvery, 0)
 	}
+	return late
 }
 
 // Count takes note of an ordinary data frame, which the caller delivers itself. A node sends those only before a stream's first piece.
@@ -73,7 +80,7 @@ func (r *Receiver[T]) Count(s *Response[T], size int, last bool, now time.Durati
 	if last {
 		r.Forget(s)
 	} else if !s.ended {
-		s.asked = 0
+		s.asked, s.putOff = 0, false
 		r.expect(s, now+timing.NodeHeartbeat+grace+r.extraGrace)
 	}
 }
@@ -108,7 +115,7 @@ func (r *Receiver[T]) advance(s *Response[T], p Piece, now time.Duration, delive
 	if old > len(p.Data) || old == len(p.Data) && !p.Last {
 		return
 	}
-	s.have, s.asked = p.Offset+uint32(len(p.Data)), 0
+	s.have, s.asked, s.putOff = p.Offset+uint32(len(p.Data)), 0, false
 	switch {
 	case p.Last:
 		r.Forget(s)
@@ -163,11 +170,21 @@ func (r *Receiver[T]) Len() int { return len(r.open) }
 // Overdue calls ask for each response that lacks a piece, and ask sends a FrameResend. It must not call the Receiver.
 // The gateway calls Overdue at each tick, after it has emptied its socket.
 func (r *Receiver[T]) Overdue(now time.Duration, ask func(owner T, missing Range)) {
+	r.overdue = r.overdue[:0]
+	late := 0
 	for i, due := range r.due {
-		if due > now {
+		if due <= now {
+			if r.overdue = append(r.overdue, i); r.open[i].newlyLate() {
+				late++
+			}
+		}
+	}
+	for _, i := range r.overdue {
+		s := r.open[i]
+		if late > max(leastBurst, len(r.open)/burstShare) && s.newlyLate() {
+			r.due[i], s.putOff = now+burstWait, true
 			continue
 		}
-		s := r.open[i]
 		// With no gap, only the next piece is asked for. A request that waits in a queue would bring all that has left meanwhile.
 		missing := Range{Offset: s.have, Length: 1}
 		if len(s.early) > 0 {
@@ -182,3 +199,5 @@ func (r *Receiver[T]) Overdue(now time.Duration, ask func(owner T, missing Range
 		ask(s.Owner, missing)
 	}
 }
+
+func (s *Response[T]) newlyLate() bool { return s.asked == 0 && !s.putOff && len(s.early) == 0 }

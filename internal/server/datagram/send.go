@@ -129,6 +129,9 @@ func (s *Sender) Confirm() {
 	}
 }
 
+// Late takes a FrameLate. A queue is no reason to fall back to the link, whose packets would lengthen it.
+func (s *Sender) Late() { s.losses = max(s.losses-lossCost, 0) }
+
 // Resend takes a FrameResend. It calls send with each piece in the range that left as a datagram, and send puts it in a FramePiece.
 // The link loses nothing, so no piece is sent again twice.
 func (s *Sender) Resend(stream uint32, missing Range, now time.Duration, send func(Piece)) {

@@ -16,6 +16,18 @@ func (l *Link) Ping(b *Batch) {
 	l.release(b)
 }
 
+// KeepPinging sends a ping unless one that is timed is on its way, and returns that one's age. The link must have an Options.Echo.
+func (l *Link) KeepPinging() (unanswered time.Duration) {
+	l.mu.Lock()
+	if e := &l.echo; e.timed > e.pongs {
+		defer l.mu.Unlock()
+		return time.Since(e.sent)
+	}
+	l.putPing()
+	l.release(nil)
+	return 0
+}
+
 // putPing needs l.mu.
 func (l *Link) putPing() {
 	e := &l.echo

@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/testkit/world"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -68,15 +69,15 @@ func TestPairsHalveTheDatagramsAndKeepThePace(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		w.askSteadily(time.Second) // The nodes' probes are confirmed.
 		time.Sleep(5 * time.Second)
-		datagrams, _ := w.countPackets()
+		datagrams, writes := w.countPackets()
 		one := func() (sent int64, took time.Duration, gaps []time.Duration) {
-			resends := w.gateway.Gauge("blindlot_gateway_resends_total")
+			writes.Store(0)
 			datagrams.Store(0)
 			c := w.askSteadily(askGap)[0]
 			time.Sleep(4 * time.Second)
 			chunks, times := c.opened(), c.arrivals()
-			if !chunks[len(chunks)-1].Last || w.gateway.Gauge("blindlot_gateway_resends_total") > resends {
-				t.Fatal("the answer did not end, or the gateway asked for some of it again")
+			if !chunks[len(chunks)-1].Last || writes.Load() > 4 {
+				t.Fatalf("the answer did not end, or the gateway asked for some of it again in %d writes", writes.Load())
 			}
 			for i := 2; i < len(times)-1; i++ {
 				gaps = append(gaps, times[i].Sub(times[i-1]))
@@ -103,6 +104,25 @@ func TestPairsHalveTheDatagramsAndKeepThePace(t *testing.T) {
 		time.Sleep(time.Minute)
 		if sent, _, _ := one(); sent < single-1 {
 			t.Errorf("a minute after the queue, an answer took %d datagrams, and %d before it", sent, single)
+		}
+	})
+}
+
+// A host that is short of processors serves the ledger's few bytes promptly, and falls behind on the links that carry the load.
+func TestAGatewayThatIsLateForRelaysAndNodesAlikeSetsALimit(t *testing.T) {
+	new(bed).play(t, world.Config{Seats: 12, Node: `{"slots": 100}`}, func(w *bed) {
+		w.engine = repeats(40)
+		time.Sleep(20 * time.Second) // The gateway times the way to its relay.
+		w.askSteadily(3 * time.Second)
+		w.Net.SetPath(w.machine.Name(), w.gateway.Name, simnet.Path{Delay: 400 * time.Millisecond})
+		if w.askSteadily(4 * time.Second); w.relay.limit.Load() != 0 {
+			t.Fatal("a relay that is late by itself was set a limit")
+		}
+		for seat := range attest.Seat(12) {
+			w.setDistance(seat, 150*time.Millisecond)
+		}
+		if w.askSteadily(4 * time.Second); w.relay.limit.Load() == 0 {
+			t.Error("the relay has no limit")
 		}
 	})
 }
