@@ -27,6 +27,7 @@ func TestGuide(t *testing.T) {
 	s.eventually(s.allShowAsReady)
 
 	s.whileAsking("renew certificates", func() { s.renew(func() {}) })
+	s.whileAsking("publish renewals", s.publishRenewals)
 	s.whileAsking("upgrade", func() {
 		s.restart(slices.DeleteFunc(slices.Clone(s.topology.Machines), func(m topology.Machine) bool { return m.Role == mtls.Platform })...)
 	})
@@ -148,6 +149,18 @@ func (s *site) renew(deliver func()) {
 		}
 		return nil
 	})
+}
+
+// publishRenewals renews without new keys. A story of the simulated fleet waits until servers have fetched theirs.
+func (s *site) publishRenewals() {
+	var said []byte
+	for _, party := range []string{"relays", "operator"} {
+		said = s.blindlot("certificates", "renew", "--topology", s.path("topology.json"), "--dir", s.path(party), "--party", party)
+		s.copyInto(s.path("operator", "public", "relays"), s.path("relays", "public", "relays"))
+	}
+	if again := s.blindlot("certificates", "publish", "--dir", s.path("operator")); strings.Count(string(said), "Published") != 2 || string(again) != string(said) {
+		s.Errorf("renewing said %q, and publishing %q", said, again)
+	}
 }
 
 // replace kills a machine, and starts its successor at another address.

@@ -171,6 +171,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [helm-chart](helm-chart.md): The Helm chart
 - [upgrades](upgrades.md): Stored deployments, and servers that know only the last release
 - [routine-work](routine-work.md): Routine work that is forgotten, late or repeated
+- [renewal-and-growth](renewal-and-growth.md): Renewing certificates with no folder copied, adding machines, and the operator's bugs that stay
 - [model-server](model-server.md): A real model server
 - [prompt-cache](prompt-cache.md): A prompt cache for each chat
 - [large-seats](large-seats.md): Several model servers in one seat

@@ -18,6 +18,9 @@ One with no list signs nothing until another has answered. One with an old list 
 
 Issuers answer `forbidden`, which released phones already take as final. With a new code they would try every issuer, and then report an outage.
 
+A second model read this later. Two issuers with empty disks take each other's empty lists, and bar nobody while the third is down. That stays, since a new fleet looks the same, and the runbook now says so.
+A JWT that meets a `refuse` rule is still told to sign in. The manual's uses of that rule are guests and anonymous accounts, for whom that is the right advice, and it now points to a bar for bans.
+
 ## Status
 
 Admin addresses are on loopback, and relays belong to another party. So gateways and issuers say whether they are ready to the operator's certificate, and relays at their public URL, with no reason.

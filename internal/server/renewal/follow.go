@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -77,26 +78,52 @@ func (f Follower) certificates() (ids []mtls.RenewalID, left time.Duration) {
 	return ids, left
 }
 
-// fetch asks the replicas in a random order until one answers.
+// fetch asks the replicas in a random order until one answers. A server whose certificate has expired can do
+// nothing until it has a renewal, so it asks them all at once, and a silent or empty one costs it no time.
 func (f Follower) fetch(ctx context.Context) (failures error) {
-	ids, _ := f.certificates()
-	for _, i := range rand.Perm(len(f.Logs)) {
-		certs, err := ask(ctx, f.Identity, f.Logs[i], ids)
-		if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", f.Logs[i].Name, err))
-			continue
+	ids, left := f.certificates()
+	if left > 0 {
+		for _, i := range rand.Perm(len(f.Logs)) {
+			err := f.fetchFrom(ctx, f.Logs[i], ids)
+			if err == nil {
+				return nil
+			}
+			failures = errors.Join(failures, err)
 		}
-		certs = slices.DeleteFunc(certs, func(c *x509.Certificate) bool { return !slices.Contains(ids, mtls.RenewalIDOf(c)) })
-		receipt, err := f.Set.add(certs, f.Identity)
-		if receipt.Added > 0 {
-			f.Log.Info("fetched renewed certificates", "count", receipt.Added)
+		return failures
+	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, len(f.Logs))
+	for _, replica := range f.Logs {
+		asking.Go(func() { results <- f.fetchFrom(ctx, replica, ids) })
+	}
+	for range f.Logs {
+		err := <-results
+		if _, left := f.certificates(); err == nil && left > 0 {
+			return nil
 		}
-		if receipt.Refused > 0 {
-			err = errors.Join(err, errors.New(receipt.Reason))
-		}
-		return err
+		failures = errors.Join(failures, err)
 	}
 	return failures
+}
+
+func (f Follower) fetchFrom(ctx context.Context, replica serve.Endpoint, ids []mtls.RenewalID) error {
+	certs, err := ask(ctx, f.Identity, replica, ids)
+	if err != nil {
+		return fmt.Errorf("%s: %w", replica.Name, err)
+	}
+	certs = slices.DeleteFunc(certs, func(c *x509.Certificate) bool { return !slices.Contains(ids, mtls.RenewalIDOf(c)) })
+	receipt, err := f.Set.add(certs, f.Identity)
+	if receipt.Added > 0 {
+		f.Log.Info("fetched renewed certificates", "count", receipt.Added)
+	}
+	if receipt.Refused > 0 {
+		err = errors.Join(err, fmt.Errorf("%s gave a bad certificate for %s", replica.Name, receipt.Reason))
+	}
+	return err
 }
 
 func ask(ctx context.Context, id *mtls.Identity, replica serve.Endpoint, ids []mtls.RenewalID) ([]*x509.Certificate, error) {

@@ -18,6 +18,9 @@ import (
 
 // The folders' certificates end three minutes into the story, and no folder but the witnesses' is ever written again.
 func TestServersFetchRenewalsAndOutliveTheirFolders(t *testing.T) {
+	if testing.Short() {
+		t.Skip("plays five minutes of a fleet")
+	}
 	const expiry = "blindlot_certificate_expiry_timestamp_seconds"
 	short := func(top *topology.Topology) { top.CertificateLife = config.Duration(3 * time.Minute) }
 	fleet.Run(t, fleet.Options{Edit: short, Size: topology.Size{Gateways: 4}}, func(f *fleet.Fleet) {
