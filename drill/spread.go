@@ -44,6 +44,7 @@ type Spread struct {
 // The log's three replicas and the seven witnesses go round the hosts that they are given, and so
 // do the platforms if there is to be one for each seat.
 // Ports run on from firstPort, and none is used twice, so the hosts may be one computer's addresses.
+// Only a platform for each seat is numbered by host, since thousands would reach the ports that hosts dial from.
 func Place(plan *workload.Plan, hosts map[mtls.Role][]string, firstPort int, platformPerSeat bool) (*topology.Topology, error) {
 	for _, role := range topology.Roles {
 		if len(hosts[role]) == 0 {
@@ -70,6 +71,9 @@ func Place(plan *workload.Plan, hosts map[mtls.Role][]string, firstPort int, pla
 		m := &t.Machines[i]
 		m.Host = hosts[m.Role][placed[m.Role]%len(hosts[m.Role])]
 		placed[m.Role]++
+	}
+	if platformPerSeat {
+		t.Rehost(mtls.Platform, hosts[mtls.Platform], firstPort+t.Ports()-t.With(mtls.Platform)[0].Ports()*size.Platforms)
 	}
 	return t, t.Validate()
 }
