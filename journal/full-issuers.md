@@ -31,17 +31,40 @@ A reset names no wait, so the phone must choose one.
 
 ## Figures
 
-One run each, on four cores of a busy guest, with the phones on the same cores. Both sides have the new light phones.
+These are from four cores of a busy guest, with the phones on the same cores. Both sides have the new light phones. Each cell has the second and third 5 s of its step.
 
 | Answers a second | At capacity | Twice | Three times | Failures from 5 s after the load falls | Issuers' CPU an answer |
 |---|---|---|---|---|---|
-| Before | 297 | 113, then 73 | 45, then 29 | 0.8%, and the median wait is still 11 s | 3.9 ms |
-| Now | 291 | 376, 370 | 352, 395 | None | 1.9 ms |
-| Now, with no IFMA and all three issuers on one core, never stopped | 335 | 322, 337 | 297, 311 | None | 3.2 ms |
+| Before | 289, 297 | 113, 73 | 45, 29 | 0.8%, and the median wait is still 11 s | 3.9 ms |
+| Now | 291, 291 | 376, 370 | 352, 395 | None | 1.9 ms |
+| Again, on a busier guest | 308, 285 | 308, 301 | 306, 307 | None | 2.1 ms |
+| Now, with no IFMA and all three issuers on one core, never stopped | 321, 335 | 322, 337 | 297, 311 | None | 3.2 ms |
+| Again | 337, 319 | 315, 321 | 313, 326 | None | 3.3 ms |
 
-Before, the p99 of refusals was 19.7 s. In the last row, from the overload's fifteenth second, it is 0.4 s for light phones. In its first ten seconds it is 2 to 3 s, since some questions are asked to wait.
-Real clients still showed 2.3 s. They had kept connections, so a final 503 was followed by two resets, and the last reset's 1 s replaced it. A reset after a final refusal is now final.
-With the issuers stopped nine tenths of the time, refusals miss the aim of 1 s: three connections then take 1.0 s at the median, at three times the capacity.
+In the first run the generator shed 6,271 questions, so the old issuer met less than three times its capacity. One more run of each side on one core is left out: the guest's load was 600, and their generators shed a third. The issuer's change and the phone's were not played apart.
+
+Before, the p99 of refusals was 19.7 s. On one core, from the overload's tenth second, it is now 0.2 to 0.5 s. Until then it is about 2 s, since some questions are asked to wait.
+Real clients at first showed 2.3 s throughout. The likely cause is their kept connections: a final 503 was followed by two resets, and the last reset's 1 s replaced it. A reset after a final refusal is now final, and that tail is gone.
+**The workload still fails its row of 1 s,** with 2.4 and 3.8 s. That row includes some of the first ten seconds, and issuers that stand still nine tenths of the time take about 1 s over three connections.
+
+| Requests of one real client, on a simulated clock | Before | Now |
+|---|---|---|
+| Every issuer resets | Until it fails, after 26 s | 3, and it fails at once |
+| The same, for a first question, whose seat is drawn | 54 | 24 |
+| Every issuer asks for a wait of 1 s | 30 | 12 |
+
+## What is not cured: a network that drops packets unseen
+
+An issuer can refuse only what it knows of. In a namespace, `nft` dropped all but 450 packets a second on their way to the issuers, which carries about 83 visits. The issuers were idle, so no gate closed.
+
+| Load | Answers a second | Packets offered a second |
+|---|---|---|
+| 1.2 times, for 25 s | 79 to 86. None failed | 2,300 |
+| Twice, for 20 s | 88, falling to 65 | 6,000 |
+| Then three times, for 20 s | 47 to 52 | 13,000 |
+
+The refused ended `unavailable` at their deadlines, and the backlog took 30 s to go. Seven packets in ten were SYNs, about 40 for each question: a phone's hedges slow down, but the kernel repeats each one that stays open.
+Closing all but two unconnected dials might halve that. It was not tried. On the real hosts the tunnel took the issuers' own cores, which their gates do see.
 
 ## Is the drill's pool a fair stand-in for wallets?
 

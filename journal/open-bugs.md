@@ -30,6 +30,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open), and [an attempt](stranded-phones.md#a-cold-start) |
 | Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt`. None for a late place, which only [drills with short deadlines](one-bucket.md#on-32-quiet-cores) have shown | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
 | Long waits on shared cores | **None** in Go. `workloads/knee.json` fails at `one_machine`, and missed the wait in two runs of three | [Partly cured](under-the-knee.md#the-result) |
+| Packets dropped before the issuers | **None** | [Nobody sees the overload, so nobody refuses](full-issuers.md#what-is-not-cured-a-network-that-drops-packets-unseen) |
 | One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |
 | Hundreds of addresses | `admit.HundredsOfAddressesKeepNewQuestionsOut` | The same |
 | A route of over 600 ms | `gateway.ARouteOfOver600msIsTakenForAQueue` | [The rest of a fix](bugs/longer-route-to-gateways-throttles-relays.md) |
