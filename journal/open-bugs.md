@@ -1,13 +1,13 @@
 # Each open bug and its test
 
-The [README](../README.md#known-issues) lists the open bugs, and [a page](../docs/known-issues.md) the limits that no fix can remove. They were one list, in which a reader could not tell what is worth waiting for.
+The [README](../README.md#known-issues) lists the five worst open bugs. [A page](../docs/known-issues.md) has the rest, and apart from them the limits that no fix can remove. They were one list, in which a reader could not tell what is worth waiting for.
 
 A fault counts as a limit only if removing it would break a promise, or it lies in a program that we cannot change. A failed attempt, or a fix that we chose not to build, leaves it a bug.
-A fault that breaks a promise stays in the README even with a proof. A model did the sorting, from the journal's arguments, and a second one checked it.
+A fault that breaks a promise stays among the bugs even with a proof. A model did the sorting, from the journal's arguments, and a second one checked it.
 
 Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script is in `e2e/known/testdata`.
 
-## Open bugs, in the README's order
+## Open bugs
 
 | Bug | Expected to fail | Why it is open |
 |---|---|---|
