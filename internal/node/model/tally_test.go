@@ -55,7 +55,8 @@ func TestSumsOfWaitsAndTokensComeClose(t *testing.T) {
 	}
 	c := counts.published()
 	for want, sum := range map[float64]uint64{600: c.FirstTokenMillis, 2000: c.Prompt, 1500: c.Cached, 300: c.Written, 1: c.FirstToken[1]} {
-		if mean := float64(sum) / float64(c.Finished); math.Abs(mean/want-1) > 0.05 {
+		// The wait has the most noise, with a deviation of 0.42%.
+		if mean := float64(sum) / float64(c.Finished); math.Abs(mean/want-1) > 0.025 {
 			t.Errorf("a mean of %v shows as %v", want, mean)
 		}
 	}

@@ -55,6 +55,8 @@ func TestTheLogSaysWhileTheFleetCannotBeHeard(t *testing.T) {
 		if b.hear(4, time.Minute); b.term.Size() != size || len(b.describe().Gone) != 6 {
 			t.Errorf("it logged %d more entries, and says %+v", b.term.Size()-size, b.describe())
 		}
+		b.reach(4, 4, time.Minute) // Without a gateway the mark would stay whoever is heard.
+		b.wantUnheard(true)
 		b.reach(5, 5, time.Second)
 		b.wantUnheard(false)
 	})
@@ -68,9 +70,9 @@ func TestANewLeaderKeepsTheMarkUnlessAnEarlierReleaseCopiedIt(t *testing.T) {
 			m := amend.Clone(s.manifest)
 			memo.SetUnheardAt(m, at)
 			b := benchOn(t, first.signers, s.fleet, time.Now, m, m, m)
-			time.Sleep(time.Second)
+			b.reach(0, 0, time.Second)
 			b.wantUnheard(kept)
-			time.Sleep(25 * time.Second)
+			b.reach(0, 0, 25*time.Second)
 			b.wantUnheard(true)
 			b.reach(10, 10, time.Second)
 			b.wantUnheard(false)
