@@ -66,9 +66,20 @@ The simulators ran on those three cores and a fourth, at nice 10, so they are la
 | Connections after a change of leader | No platform's | 100 to 220 until the next restart. A restart takes about 10,500 |
 | Doubts | 0 | **Missed.** Bursts of 300 and 66 for each gateway in the 90 s after the two pauses, and of 50 to 320 in four of the times after a restart. The earlier run's pause brought none. We think that those simulators were truly late, and have not shown it |
 
+## What a second look found
+
+| Tried | Seen |
+|---|---|
+| A machine or a zone of a simulated fleet of 24 seats is cut off, now that late seats are spared | Out after 0.9 and 0.6 s under questions. An idle machine takes 1.1 s. A whole machine's first stall of 0.7 s still evicts it |
+| A signed trial under a leader of `3c689641` | The approval was logged without it, and the command succeeded. It is now refused |
+| A trial through a change of shift, another pool's rollout, and a rollback while its seats sleep | The monitor stayed green. In a shift of three seats the rollback reaches the floor, and it says so |
+| Seed 10535, in which a sender stayed stranded | A halted rollout had taken its seat back to the last release, after both of its moves. Following that is a paid move by design, so the error and the simulation now name it. Six of 25 replays met it |
+| A leader that forgets the mark of an unheard fleet | Its test passed, since the mark now stays while no gateway reports. The test has a gateway again |
+
 ## What is left
 
 - The leader takes three times the roofline of 0.08 cores. The profile is flat and mostly misses of the cache: 19 µs to decode a heartbeat, and 20 for a write. Only fewer messages would change that.
 - A rollout still costs it 0.5 cores, since each step walks the fleet. On a third of a core, a tenth of the gateways' reports then get their answer late, and a new leader took 3.5 s.
 - A replica that has just started still leads if both followers have, or if its log is the longer.
 - Platforms that wait for over 20 s in a starved replica's line still go to the deputies.
+- A replica whose machine dies while a handshake waits in its line hears that platform only 35 s after the dial, even if it is back sooner. The platform obeys any other leader meanwhile.

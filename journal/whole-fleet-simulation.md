@@ -72,7 +72,7 @@ Seeds 10,000 to 10,624 were played once each, with their slow and model variants
 |---|---|---|
 | 10194 | A rollout sent a sound seat back. We think that its node had ended while its stopping platform waited for another node's answers | Such a seat now says that it is finishing. The schedule also passed once without that, so the cure is not shown |
 | 10225, 10375 and 10400, slow | A seat rested while 50 were live | The test was wrong: it counted a retired seat in the pool |
-| 10535, model | A sender's unnamed chats had no redraw left after the fleet had recovered, and were told so | Open. It looks like the limit below, but the test did not find the phone's state that it allows |
+| 10535, model | A sender's unnamed chats had no redraw left after the fleet had recovered, and were told so | The limit below, after a halted rollout took its seat back to the last release. The error and the test now know that case |
 
 In seed 5098 a zone is cut off, and seat 0 is then held out for good. Once, a phone with unnamed chats got no answer for two minutes after the fleet had recovered, and no error either until its user gave up. Twelve more playings passed.
 The likely cause is that its sender had made both of the day's paid moves, the second to seat 0. The client's rules would then keep it there for the rest of the day. That run's log cannot confirm it.
