@@ -40,7 +40,7 @@ A production fleet of 44 real servers and 11 parties ran on two cores, with cert
 |---|---|
 | A gateway, a log replica and a ledger replica stop, and another gateway leaves the topology. The parties renew | The operator's command took 0.7 s. After 30 s, 39 of 41 servers had renewals: all but the removed gateway and the old issuer, which then got its folder |
 | The first certificates expire. The three start, and a relay loses its disk | All 43 had renewals within 30 s. No other folder but the witnesses' had changed |
-| `topology add` of 500 hosts, and provisioning | 5 s for the operator. Two of the machines were started, and became ready |
+| `topology add` of 500 hosts, and provisioning | 5 s for the operator. In a second run, beside a log replica, a relay and a platform of `3c689641`, two of the machines were started and approved, and 14 seats were live. The first run had approved them too early, and was refused |
 | A renewal of 1,048 certificates | 3.3 s |
 | Questions | 3,488 answered, and none failed |
 
@@ -59,7 +59,7 @@ Leaving the folder out of the digest was rejected: it would change the digests o
 
 ## The operator's other bugs
 
-One was fixed: gateways and issuers all turned unready while the log waited for witnesses. A replica already said so in a header, which tells that case from a server that is cut off. [The rest](open-bugs.md) stay, for these reasons.
+One was fixed: gateways and issuers all turned unready while the log waited for witnesses. A replica already said so in a header, which tells that case from a server that is cut off. [The rest](open-bugs.md) stay, for these reasons. The lines on the page of limits [have their own](open-bugs.md#limits), and were not tried again.
 
 | Bug | Why not |
 |---|---|
