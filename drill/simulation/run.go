@@ -41,8 +41,8 @@ type run struct {
 	questions []*record.Question
 }
 
-// So many users hold short chats, and so many more each wait for one long answer.
-const talkers, listeners = 6, 4
+// So many users hold short chats, so many more each wait for one long answer, and so many leave named answers and come back.
+const talkers, listeners, leavers = 6, 4, 2
 
 // Play plays a schedule, and fails the test if any promise is broken.
 func Play(t *testing.T, s Schedule) {
@@ -104,7 +104,7 @@ func (r *run) begin() {
 	for place := range r.pools() {
 		r.nodeConfig("first " + r.poolName(place))
 	}
-	for range talkers + listeners {
+	for range talkers + listeners + leavers {
 		r.users = append(r.users, r.newUser())
 	}
 }
@@ -115,10 +115,13 @@ func (r *run) play() {
 	var steps, asking sync.WaitGroup
 	asking.Go(func() { replays.replayUntil(healed) })
 	for i, u := range r.users {
-		if i < talkers {
+		switch {
+		case i < talkers:
 			asking.Go(u.talk)
-		} else {
+		case i < talkers+listeners:
 			asking.Go(u.listen)
+		default:
+			asking.Go(u.leaveAndReturn)
 		}
 	}
 	if r.Shape.Layout == large {

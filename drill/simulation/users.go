@@ -22,9 +22,9 @@ type user struct {
 	run    *run
 	device uint64
 	random *rand.Rand
-	// names says that its app names its chats.
-	names bool
-	chats int
+	// names says that its app names its chats, and leaves that it names its answers and comes back for them.
+	names, leaves bool
+	chats         int
 }
 
 func (r *run) newUser() *user {
@@ -35,7 +35,11 @@ func (r *run) newUser() *user {
 		View: func(_ context.Context, v client.View) {
 			r.history.Add(&record.Accepted{Device: u.device, At: r.now(), Checkpoint: record.Checkpoint{Size: v.Size, Root: v.Root}})
 		},
-		Draw: during(func(q *question, d client.Draw) { q.Draws = append(q.Draws, direct.DrawOf(d)) }),
+		Draw: during(func(q *question, d client.Draw) {
+			if q.Draws = append(q.Draws, direct.DrawOf(d)); q.drawn != nil {
+				q.drawn()
+			}
+		}),
 		Seal: during(func(q *question, s client.Seal) { q.Attempts = append(q.Attempts, direct.AttemptOf(s, r.now())) }),
 		Outcome: during(func(q *question, o client.Outcome) {
 			if direct.EndAttempt(q.Attempts, o, text(o.Err)) {
@@ -52,6 +56,7 @@ type question struct {
 	record.Question
 	// measurement is that of the release which began to answer.
 	measurement string
+	drawn       func() // if set, follows each draw
 }
 
 type questionKey struct{}
@@ -91,6 +96,9 @@ func (u *user) chat(pool, turns int, length time.Duration) (last *question) {
 	ask := client.Question{Chat: true, Model: u.run.model(pool)}
 	if u.names {
 		ask.ChatName = fmt.Sprint("chat ", u.chats)
+	}
+	if u.leaves {
+		ask.AnswerName = ask.ChatName
 	}
 	var chat engine.Chat
 	for turn := range turns {
@@ -159,8 +167,16 @@ func (u *user) read(ctx context.Context, q *question, ask client.Question, verif
 	q.mu.Lock()
 	q.Seat, q.measurement = stream.Seat, stream.Measurement
 	q.mu.Unlock()
+	var answer io.Reader = stream
+	if u.leaves {
+		var again io.Closer
+		if answer, again, err = u.comeBack(ctx, ask, stream); err != nil {
+			return err
+		}
+		defer again.Close()
+	}
 	for buf := make([]byte, 2<<10); ; {
-		n, err := stream.Read(buf)
+		n, err := answer.Read(buf)
 		var wrong error
 		if checked := verifier.Check(buf[:n], func(f engine.Flush) {
 			if f.Seat != stream.Seat {
@@ -168,7 +184,7 @@ func (u *user) read(ctx context.Context, q *question, ask client.Question, verif
 			}
 		}); checked != nil || wrong != nil {
 			return engine.ErrWrong
-		} else if err == io.EOF { //nolint:errorlint // only a bare io.EOF says that the answer is whole
+		} else if err == io.EOF { // Only a bare io.EOF says that the answer is whole.
 			return nil
 		} else if err != nil {
 			return err
