@@ -125,3 +125,12 @@ func TestACheckoutReproducesALoggedRelease(t *testing.T) {
 		t.Errorf("changed source gave %+v", r)
 	}
 }
+
+func TestAFleetStartsThoughItsModelIsSlowToSayAWord(t *testing.T) {
+	takeTurn(t)
+	model := standIn(t)
+	model.Args = append(model.Args, "--defect", "muses")
+	f := prepareFleet(t, 1)
+	f.start("--node-config", configOf(t, model))
+	f.awaitLive(1)
+}

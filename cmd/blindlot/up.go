@@ -195,7 +195,7 @@ func awaitReady(ctx context.Context, c *cluster.Cluster, home *cluster.Home, has
 		return wait(ctx)
 	}
 	answer := func(ctx context.Context) error {
-		return cluster.Await(ctx, func() error { return c.TryQuestion(ctx, 1) })
+		return cluster.Await(ctx, func() error { return c.TryQuestion(ctx, 0) })
 	}
 	for began := time.Now(); !home.Resumed; time.Sleep(time.Second) {
 		published := false

@@ -182,7 +182,8 @@ func (c *Cluster) askAdmin(ctx context.Context, m topology.Machine, path string)
 
 // TryQuestion asks each model one in each region, as a new phone would. A node that rejects it or cuts its answer short, as one that
 // fronts a model server may, has still shown that the way is open.
-// It reads at most enough bytes of the answer, since a model may take minutes over the whole.
+// It reads at most enough bytes of the answer, since a model may take minutes over the whole. If enough is 0,
+// the node's sign of life will do, since a model may also reason for that long before its first word.
 func (c *Cluster) TryQuestion(ctx context.Context, enough int64) (err error) {
 	regions := c.opts.Topology.Table().Pools.Regions()
 	if regions == nil {
@@ -224,7 +225,11 @@ func (c *Cluster) tryRegion(ctx context.Context, region string, enough int64) er
 func tryModel(ctx context.Context, client *blindlot.Client, enough int64) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	answer, err := client.Stream(ctx, []byte("ready?"))
+	var trace blindlot.Trace
+	answer, err := client.Stream(blindlot.WithTrace(ctx, &trace), []byte("ready?"))
+	if err != nil && ctx.Err() != nil && enough == 0 && trace.Model > 0 {
+		return nil
+	}
 	if err == nil {
 		defer answer.Close()
 		if _, err = io.CopyN(io.Discard, answer, enough); errors.Is(err, io.EOF) {

@@ -7,7 +7,8 @@
 // "crash" ends the server, and after "hang" it answers nothing. "limit" is cut
 // at the limit of tokens, "filtered" by a filter, and "think" gets only reasoning. "call ARGUMENTS" calls the first tool.
 // "too long" is refused as a request that exceeds the context window, and "refuse" gets only a refusal.
-// With --defect it "fails" every answer after the first word, "crawls" at 3 s a word, or "garbles" the words. After "slow down" it crawls too.
+// With --defect it "fails" every answer after the first word, "crawls" at 3 s a word, "garbles" the words, or "muses" in white space up to its limit.
+// After "slow down" it crawls too.
 // It locks any file that $DEVICE names, as a real server fills a GPU, and exits if another server of its seat has.
 //
 // Given vLLM's arguments, "serve FOLDER --uds SOCKET" and any others, it passes for vLLM, with the weights in that folder.
@@ -35,7 +36,7 @@ var (
 	working atomic.Int64
 	hung    atomic.Bool
 	slowed  atomic.Bool
-	defect  = flag.String("defect", "", "fails, crawls or garbles")
+	defect  = flag.String("defect", "", "fails, crawls, garbles or muses")
 )
 
 func main() {
@@ -131,8 +132,11 @@ func chat(w http.ResponseWriter, r *http.Request, weights string) {
 	if text == "slow down" {
 		defer slowed.Store(true)
 	}
-	if *defect == "garbles" {
+	switch *defect {
+	case "garbles":
 		words = slices.Repeat([]string{"!!!"}, len(words))
+	case "muses":
+		words = make([]string, req.MaxTokens)
 	}
 	if req.MaxTokens > 0 {
 		words = words[:min(len(words), req.MaxTokens)]
