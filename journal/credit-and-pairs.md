@@ -59,9 +59,10 @@ Each row is one run, on seven cores of a guest whose load was 50 to 360. Waits m
 | Untimed peers left out, `0adc1e0f` | 94% | 384; 0 | 1,543; 203 | 0; 0 | Fails its waits |
 | The same | 98% | 1; 0 | 1,298; 57 | 0; 0 | Fails its waits |
 | The same | 95% | 0; 0 | 516; 100 | 0; 0 | Fails its waits |
-| **What ships:** load moves only slowly to a nearly full gateway | 96% | 0; 0 | 995; 72 | 0; 0 | Fails its waits |
+| Load moves only slowly to a nearly full gateway | 96% | 0; 0 | 995; 72 | 0; 0 | Fails its waits |
 | The same | 97% | 0; 0 | 201; 76 | 0; 0 | **Passes,** by 1 ms |
 | The same | 96% | 2; 0 | 2,130; 119 | 0; 0 | Fails its waits |
+| **What ships,** with [the changes for full hosts](#at-60000-questions-a-second), `5e2534fc` | 94% | 349; 0 | 214; 112 | 0; 0 | **Passes** |
 
 No run broke a promise. **Answers, errors and evictions now hold, and the waits after the cut mostly do not.** We found three causes of those.
 
@@ -97,7 +98,9 @@ A model of one loop, with 200 links and 800 answers, stalls twice a second and l
 | 600 ms | 51%; 9.3% | 0; 16.7% | 35%; 10.3% | 0; 13.8% |
 
 Our first model, in which what was held up came a tick after the stall, showed no fall back at all. **No run of that size has tested these changes.**
-That run also evicted live seats that gateways still reached, whose platforms had them as not ready. We take it that their starved nodes missed two polls, and left that as it is.
+We tried them twice on one machine, at 360 questions a second with no bucket, and with the three gateways and 16 busy loops on one core. They answered 67% and 61% in the cut, refused the rest as `busy`, and had under 2,900 open.
+In the second run gateways set limits of 280 to 950 while their lag was at most 0.1 s. The guest's load passed 300 in that one, and after the cut the generator shed load and 460 live seats were taken out. The control on the older code never started, so these show no gain.
+That run of `zone-full` also evicted live seats that gateways still reached, whose platforms had them as not ready. We take it that their starved nodes missed two polls, and left that as it is.
 
 ## Evictions
 
