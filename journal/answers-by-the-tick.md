@@ -55,7 +55,7 @@ Those waits are the user's, and 1.8 ms of a core is little beside 16 s of a GPU'
 llama.cpp's two kinds of event take the same path, and `TestTheEventsOfARealLlamaCppAreJoined` shows that they are joined. We could not time it at 50 tokens a second.
 On busy cores SmolLM2 wrote 5 a second, which is under one a tick and leaves nothing to join. In one run of `llama:1` the node then took 171 ms for 300 tokens, against 152, and the phone got 146 KB, against 275. With four streams, every answer timed out under both versions.
 A second try used the model cut to one layer, in 16 bits and in 8. With one thread, neither version's node had ended its start-up after three and a half minutes, or so it seemed.
-The server's list of slots later showed one question after another, each cancelled after about 85 tokens. The node had long been up: those were `blindlot up`'s own, which gave a model 3 s for its first word, and got none. A model that reasons for longer would have been held up likewise. The node's sign of life now does.
+The server's list of slots later showed one question after another, each cancelled after about 85 tokens. The node had long been up: those were `blindlot up`'s own, which gave a model 3 s for its first word, and got none. A model that reasons for longer would have been held up likewise. The node's sign of life now does, and that fleet starts and answers.
 **The rows of llama.cpp are still unmeasured at that pace.**
 
 ## Sizes
@@ -156,6 +156,7 @@ A tick costs 0.4 ms, since every cache is cold after 150 ms. Only fewer ticks wo
 
 On four cores of a busy guest the node takes 0.29 of the last release's CPU, and the three roles 0.40, where a quiet guest gave 0.23 and 0.34. The larger chunks are not the cause: one run there had 7.9 and 13.4 ms just before them, and one 7.5 and 13.0 just after.
 The same code on a quiet guest of 32 cores took 0.14 and 0.25: the node 6.1, 5.8 and 5.4 ms, against 49.0, 40.5 and 40.7. The ratio moves mostly with the older node, which takes 25 ms on busy cores, perhaps since it then finds several events in each read.
+`seat-pause` ran twice more with the present chunks. With all cores of a busy guest, none of 2,000 answers broke. With everything on four shared cores, first tokens took 21 s, and 439 ended `interrupted` because their node no longer held them. The phones were probably starved for longer than a node waits, which we did not trace.
 
 | Of the node's 7.4 ms | Share |
 |---|---|
