@@ -3,6 +3,7 @@ package fleet_test
 import (
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/node"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/renewal"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/testkit/simnet"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -29,10 +31,20 @@ func TestANewLeaderKnowsEverySeatAndNoPlatformReconnects(t *testing.T) {
 				old, logged, size := f.Leader(), len(f.Log()), f.Status().LogSize
 				// Only a handshake makes a platform send so much at once.
 				const hello = 1000
-				var handshakes atomic.Int64
+				var mu sync.Mutex
+				handshakes, renewals := 0, map[string]string{} // the hello of each platform's fetch
 				f.Net.Watch(func(p simnet.Packet) {
-					if strings.HasPrefix(p.From, "platform") && strings.HasPrefix(p.To, "log") && p.To != old.Name && p.Size > hello {
-						handshakes.Add(1)
+					if !strings.HasPrefix(p.From, "platform") || !strings.HasPrefix(p.To, "log") || p.To == old.Name || p.Size <= hello {
+						return
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					// A platform asks for renewed certificates every ten minutes or so, whoever leads. So one such connection is no reconnection.
+					if renewals[p.From] == "" && strings.Contains(p.Opening, renewal.Protocol) {
+						renewals[p.From] = p.Opening
+					}
+					if p.Opening != renewals[p.From] {
+						handshakes++
 					}
 				})
 				fault(old)
@@ -41,9 +53,17 @@ func TestANewLeaderKnowsEverySeatAndNoPlatformReconnects(t *testing.T) {
 					f.T.Errorf("no new leader knew every seat:\n%s", f.Log()[logged:])
 				}
 				time.Sleep(30 * time.Second)
-				if s := f.Status(); s.Live != 8 || s.LogSize != size+1 || handshakes.Load() > 0 {
-					f.T.Errorf("%d seats are live, after %d manifests and %d handshakes", s.Live, s.LogSize-size, handshakes.Load())
+				s := f.Status()
+				mu.Lock()
+				defer mu.Unlock()
+				if s.Live != 8 || s.LogSize != size+1 || handshakes > 0 {
+					f.T.Errorf("%d seats are live, after %d manifests and %d handshakes", s.Live, s.LogSize-size, handshakes)
 				}
+				// By their own timers, six of the eight ask within these 32 s in less than one run of a million.
+				if len(renewals) >= 6 {
+					f.T.Errorf("the change of leader made %d platforms ask for renewals", len(renewals))
+				}
+				f.T.Logf("%d platforms asked for renewals", len(renewals))
 			})
 		})
 	}

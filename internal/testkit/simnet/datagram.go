@@ -78,9 +78,10 @@ func (s *socket) WriteTo(b []byte, addr net.Addr) (int, error) {
 	if peer == nil {
 		return len(b), nil
 	}
-	n.observe(s.machine, peer, len(b), true)
+	packet := Packet{From: s.machine.name, To: peer.name, Size: len(b), Datagram: true}
+	n.observe(packet)
 	path := n.path(s.machine, peer)
-	chosen := n.loses != nil && n.loses(Packet{From: s.machine.name, To: peer.name, Size: len(b), Datagram: true})
+	chosen := n.loses != nil && n.loses(packet)
 	if chosen || path.Cut || path.NoUDP || len(b) > maxDatagram || n.happens(path.Loss) {
 		return len(b), nil
 	}

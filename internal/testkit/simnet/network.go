@@ -33,6 +33,8 @@ type Packet struct {
 	From, To string // the machines' names
 	Size     int
 	Datagram bool
+	// Opening is the sender's first write on the same stream, such as a TLS hello. A datagram has none.
+	Opening string
 }
 
 // A Network joins machines. All of it is guarded by one lock.
@@ -169,8 +171,8 @@ func (n *Network) flightTime(p Path) time.Duration {
 
 func (n *Network) happens(chance float64) bool { return chance > 0 && n.random.Float64() < chance }
 
-func (n *Network) observe(from, to *Machine, size int, datagram bool) {
+func (n *Network) observe(p Packet) {
 	if n.watcher != nil {
-		n.watcher(Packet{From: from.name, To: to.name, Size: size, Datagram: datagram})
+		n.watcher(p)
 	}
 }

@@ -22,6 +22,7 @@ const (
 type pipe struct {
 	waiter
 	from, to *Machine
+	opening  string // the first write
 
 	flight []segment
 	ready  [][]byte
@@ -150,7 +151,10 @@ func (c *conn) tryWrite(b []byte) (int, error) {
 	}
 	n := min(len(b), window-p.size)
 	if n > 0 {
-		p.from.net.observe(p.from, p.to, n, false)
+		if p.opening == "" {
+			p.opening = string(b[:n])
+		}
+		p.from.net.observe(Packet{From: p.from.name, To: p.to.name, Size: n, Opening: p.opening})
 		p.send(segment{data: bytes.Clone(b[:n])})
 	}
 	return n, nil
