@@ -34,6 +34,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | One host's handshakes | `admit.OneHostsHellosUseUpARelay` | [The rest of a fix](bugs/one-host-keeps-questions-out.md) |
 | Hundreds of addresses | `admit.HundredsOfAddressesKeepNewQuestionsOut` | The same |
 | A route of over 600 ms | `gateway.ARouteOfOver600msIsTakenForAQueue` | [The rest of a fix](bugs/longer-route-to-gateways-throttles-relays.md) |
+| A very slow host loses its links | **None.** Its story passes at four times the packets of idle links, and fails at twice | [The rest of a fix](slow-hosts.md#what-is-left) |
 | Loss closes sound links | **None.** It was measured on real sockets, which needs root | [The rest of a fix](credit-and-pairs.md#loss-that-closes-sound-links) |
 | Long chats fill a seat, or hold others | None. `balance.NoUserClosesASeatToOthers` shows what is mended | [A node cannot tell one user's chats from many users'](filling-the-gpus.md#one-user-against-a-seat) |
 | Embeddings wait for chats | `model.TextsThatAreKeptApartEachWaitForAChat` | [The cost of a fix](bugs/pooled-vectors-lose-text.md) |

@@ -91,8 +91,11 @@ func leaveAfter(queue chan struct{}, turn time.Duration) (done func()) {
 }
 
 // dial makes a link to the node at the seat's address, or through that to a former node if a port is given.
-func (s *seat) dial(ctx context.Context, all *seats, former nodestate.Port, options link.Options) (*link.Link, error) {
-	conn, err := s.openConn(ctx, all.dials.hurried)
+// noteTrip gets the time that the handshake took.
+func (s *seat) dial(ctx context.Context, all *seats, former nodestate.Port, noteTrip func(time.Duration), options link.Options) (*link.Link, error) {
+	connecting, cancel := context.WithTimeout(ctx, all.dialLimit()) // The kernel's SYNs come ever more seldom, so a new dial is better.
+	conn, err := s.openConn(connecting, all.dials.hurried)
+	cancel()
 	returning := s.hung.Swap(os.IsTimeout(err))
 	if err != nil {
 		return nil, err
@@ -106,6 +109,7 @@ func (s *seat) dial(ctx context.Context, all *seats, former nodestate.Port, opti
 		}
 	}
 	config.NextProtos = []string{nodestate.SeatProtocol, link.Protocol}
+	defer func(began time.Time) { noteTrip(time.Since(began)) }(time.Now())
 	return link.Over(ctx, conn, config, options)
 }
 

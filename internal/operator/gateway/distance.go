@@ -29,6 +29,9 @@ const (
 	maxTrip      = 2 * pace.GatewayLag
 	// The far seats' round trip is known to within tripStep.
 	tripStep = 10 * time.Microsecond
+	// A round trip of queuedTrip has waited in a queue.
+	queuedTrip    = 100 * time.Millisecond
+	worstHalfLife = 5 * time.Second
 )
 
 // distances is what is known of the ways to all nodes.
@@ -45,6 +48,7 @@ type distances struct {
 type distance struct {
 	fleet *distances
 	trip  atomic.Int64 // 0 before the first sample
+	worst atomic.Pointer[slowTrip]
 
 	mu       sync.Mutex
 	samples  [tripSamples]time.Duration
@@ -58,6 +62,30 @@ type distance struct {
 func (d *distance) lead() time.Duration {
 	return time.Duration(max(d.fleet.far.Load()-d.trip.Load(), 0))
 }
+
+// A slowTrip is a round trip that is worth remembering, and its time.
+type slowTrip struct {
+	took time.Duration
+	at   time.Time
+}
+
+// worstTrip returns the longest recent round trip, queues included. It halves in each worstHalfLife.
+func (d *distance) worstTrip() time.Duration {
+	w := d.worst.Load()
+	if w == nil {
+		return 0
+	}
+	return w.took >> (time.Since(w.at) / worstHalfLife)
+}
+
+func (d *distance) noteTrip(took time.Duration) {
+	if took > maxTrip && took > d.worstTrip() {
+		d.worst.Store(&slowTrip{took, time.Now()})
+	}
+}
+
+// queued is the link's Options.Queued.
+func (d *distance) queued() bool { return d.worstTrip() >= queuedTrip }
 
 // add is the link's Options.Echo.
 func (d *distance) add(sample time.Duration) {
@@ -132,7 +160,7 @@ func (s *seats) evenDistances(ctx context.Context) {
 			// Behind a queue, a sample would say nothing of the way. Pongs that came together would wait for each other.
 			if left <= 0 && !l.Silent() && (s.lag() == 0 && s.upkeep.allowsSample(taken) || l.distance.trip.Load() == 0) {
 				taken++
-				periodic.AfterFunc(ctx, rand.N(surveyEvery), func() { l.Ping(nil) })
+				periodic.AfterFunc(ctx, rand.N(surveyEvery), func() { l.KeepPinging() })
 			}
 			f.surveyIn(l, left)
 		}

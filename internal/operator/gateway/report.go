@@ -77,7 +77,7 @@ func (s *seats) doubt(numbers []attest.Seat, probed probeTimes) {
 		}
 		if n := seat.node.Load(); n == nil {
 			seat.hasten()
-		} else if probed.due(number, len(numbers), now) {
+		} else if probed.due(number, len(numbers), n.link.distance.worstTrip(), now) {
 			n.link.Doubt()
 		}
 	}
@@ -87,12 +87,16 @@ func (s *seats) doubt(numbers []attest.Seat, probed probeTimes) {
 // probed a whole zone at each, that would make the queue behind which they lose more seats, and the doubt would never end.
 const reprobeEvery = time.Millisecond
 
+// A host that is slow keeps its seats in doubt, and the probes would make it slower until its links ended.
+// So a seat is probed again only after reprobeTrips times its worst recent round trip, up to longestReprobe.
+const reprobeTrips, longestReprobe = 32, 10 * time.Second
+
 // probeTimes holds when each seat was last probed because of a doubt.
 type probeTimes map[attest.Seat]time.Time
 
 // due reports whether to probe a seat that is one of so many in doubt. A first doubt always is.
-func (p probeTimes) due(seat attest.Seat, doubted int, now time.Time) bool {
-	if now.Sub(p[seat]) < time.Duration(doubted)*reprobeEvery {
+func (p probeTimes) due(seat attest.Seat, doubted int, trip time.Duration, now time.Time) bool {
+	if now.Sub(p[seat]) < max(time.Duration(doubted)*reprobeEvery, min(reprobeTrips*trip, longestReprobe)) {
 		return false
 	}
 	p[seat] = now

@@ -15,7 +15,7 @@ func TestAStandingDoubtCostsAtMostAThousandProbesASecond(t *testing.T) {
 		probed, now := probeTimes{}, time.Now()
 		round := func() (probes int) {
 			for seat := range attest.Seat(doubted) {
-				if probed.due(seat, doubted, now) {
+				if probed.due(seat, doubted, time.Millisecond, now) {
 					probes++
 				}
 			}
@@ -41,5 +41,14 @@ func TestAPauseDuringAReportPutsOffTheNext(t *testing.T) {
 				t.Errorf("after a report that took %v it waited %v, want %v: %v", took, time.Since(ended), want, err)
 			}
 		})
+	}
+}
+
+func TestASlowSeatInDoubtIsProbedAgainOnlyAfterManyRoundTrips(t *testing.T) {
+	for trip, want := range map[time.Duration]time.Duration{100 * time.Millisecond: 3200 * time.Millisecond, time.Second: longestReprobe} {
+		probed, now := probeTimes{}, time.Now()
+		if !probed.due(0, 1, trip, now) || probed.due(0, 1, trip, now.Add(want-1)) || !probed.due(0, 1, trip, now.Add(want)) {
+			t.Errorf("with a round trip of %v, it is not probed at once and again after %v", trip, want)
+		}
 	}
 }

@@ -36,8 +36,9 @@ type seat struct {
 	node    atomic.Pointer[node] // nil while there is no connection
 	formers formers
 	seeking atomic.Bool               // a goroutine is dialling a former node
-	lost    atomic.Pointer[time.Time] // when a link last ended
+	lost    atomic.Pointer[time.Time] // when a prompt link last ended
 	hung    atomic.Bool               // the last dial got no answer at all
+	late    bool                      // the last dial ran out of time; only connect uses it
 	listed  atomic.Bool
 	tried   atomic.Bool
 	refused atomic.Bool   // the gateway has logged why it refuses the present node
@@ -139,18 +140,24 @@ func (s *seat) keepConnected(ctx context.Context, all *seats) {
 
 // connect follows the node at the seat's address until the connection ends, or the node vacates the seat.
 func (s *seat) connect(ctx context.Context, all *seats) {
+	retried, more := func(bool) {}, time.Duration(0)
+	if s.late {
+		retried, more = all.retries.turn(ctx, s), retryTime
+	}
 	done := all.turnToDial(s)
 	if m := machine.Of(ctx); m != nil && m.Dormant(s.addr) {
 		s.dormant.Store(true)
 		all.recount(s)
 	}
-	dialing, cancel := context.WithTimeout(ctx, all.dialLimit())
+	dialing, cancel := context.WithTimeout(ctx, all.dialLimit()+more)
 	s.mu.Lock()
 	s.dialled, s.hangUp = time.Now(), cancel
 	s.mu.Unlock()
-	_, vacant := s.follow(ctx, dialing, all, 0)
+	l, vacant := s.follow(ctx, dialing, all, 0)
+	s.late = l == nil && (s.hung.Load() || dialing.Err() != nil)
 	cancel()
 	done()
+	retried(l != nil)
 	<-vacant
 }
 
@@ -219,11 +226,21 @@ func (s *seat) follow(ctx, dialing context.Context, all *seats, former nodestate
 		s.seekFormers(ctx, all)
 		return err
 	}
+	noteTrip := func(took time.Duration) {
+		if all.lag() == 0 { // Otherwise the queue is the gateway's own.
+			l.distance.noteTrip(took)
+		}
+	}
+	echo := func(took time.Duration) {
+		l.distance.add(took)
+		noteTrip(took)
+	}
 	l.formers.Store(new(nodestate.Formers))
 	var err error
 	l.distance.fleet = &all.distances
-	l.Link, err = s.dial(dialing, all, former, link.Options{
-		Notice: notice, Frame: frame, Echo: l.distance.add, Silence: func() { all.recount(s) }, Watcher: all.watcher.Load(), Sparse: true,
+	l.Link, err = s.dial(dialing, all, former, noteTrip, link.Options{
+		Notice: notice, Frame: frame, Echo: echo, Queued: l.distance.queued, Sparse: true,
+		Silence: func() { all.recount(s) }, Watcher: all.watcher.Load(),
 	})
 	if err != nil {
 		close(vacant)
@@ -237,7 +254,9 @@ func (s *seat) follow(ctx, dialing context.Context, all *seats, former nodestate
 		_ = l.Run() // The node is dialled again, whatever ended it.
 		l.distance.end()
 		all.datagrams.forget(l)
-		s.lost.Store(new(time.Now()))
+		if l.distance.worstTrip() < hurryEvery { // On a slower way no hurried dial would end, and each would lengthen the queue.
+			s.lost.Store(new(time.Now()))
+		}
 		if vacated {
 			s.formers.remove(l)
 			s.seekFormers(ctx, all)

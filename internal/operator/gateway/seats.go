@@ -39,6 +39,7 @@ type seats struct {
 	watcher   atomic.Pointer[link.Watcher]          // nil until follow has begun
 	troubled  func() bool                           // is the watcher's Patience.Troubled
 	dials     dialQueues
+	retries   retries
 	upkeep    upkeep
 	catchUp   catchUp
 	moved     chan struct{} // the controller's directory has changed

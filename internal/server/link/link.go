@@ -57,6 +57,10 @@ type Options struct {
 	// Sparse says that the link is one of thousands that are mostly idle. Its kernel then waits the usual 200 ms before it sends
 	// a packet again, since it learns of a queue too late, and each link would add its copies to it (journal/sittings.md).
 	Sparse bool
+	// Queued, if set, reports whether this peer's answers have lately waited in a queue. The Watcher then spends few packets on it.
+	// It leaves the link out of roll calls, and closes it later if it has no stream. While other peers are heard, it also
+	// neither repeats a late probe nor checks the route.
+	Queued func() bool
 	// Silence, if set, is called by the Watcher once it has found the link silent, and once it has heard the peer again.
 	Silence func()
 }

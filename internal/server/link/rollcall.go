@@ -43,6 +43,9 @@ func (w *Watcher) callRoll(r *round, probesLate, allLost bool) {
 		c.due, c.restTicks, calls = false, int(w.patience.RollCall/w.patience.Tick), panelSize
 		c.left = make([]*Link, 0, len(w.links))
 		for l, s := range w.links { // A map's order is random.
+			if s.inPanel = false; l.behindQueue() {
+				continue
+			}
 			s.inPanel = len(c.left) < panelSize && len(w.links) > panelSize
 			c.left = append(c.left, l)
 		}
@@ -51,7 +54,7 @@ func (w *Watcher) callRoll(r *round, probesLate, allLost bool) {
 	for ; len(c.left) > 0 && (calls > 0 || deaf); c.left = c.left[1:] {
 		l := c.left[0]
 		w.rouse(l, w.ticks.Load())
-		if s := w.links[l]; s != nil && !s.probed && (s.quiet > 0 || deaf) {
+		if s := w.links[l]; s != nil && !s.probed && !l.behindQueue() && (s.quiet > 0 || deaf) {
 			s.probed, s.called, calls = true, true, calls-1
 			l.Ping(&r.batch)
 		}

@@ -21,6 +21,9 @@ const maxRouteChecks = 64
 // Many late probes are a queue or a cut, so a tick repeats at most maxRepeats.
 const maxRepeats = 8
 
+// queuedDead is how much longer an idle link lasts behind its peer's queue. A new one would cost that peer a handshake.
+const queuedDead = 6 * time.Second
+
 // A Watcher probes any number of links from one timer. A tick looks only at those that are awake, and rest.go says which those are.
 type Watcher struct {
 	patience Patience
@@ -182,14 +185,14 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 			r.panelOverdue++
 		}
 	}
-	if l.opts.Sparse && s.unanswered < sock.StuckAfter && r.repeats < maxRepeats && w.Lag() == 0 && !l.sock.Acknowledged() {
+	if l.opts.Sparse && s.unanswered < sock.StuckAfter && r.repeats < maxRepeats && w.Lag() == 0 && !w.spares(l) && !l.sock.Acknowledged() {
 		r.repeats++
 		l.Ping(&r.batch)
 	}
 	if s.unanswered >= r.Suspect {
 		l.suspect.Store(true)
 	}
-	if s.unanswered >= sock.StuckAfter && !s.checked && w.Lag() == 0 {
+	if s.unanswered >= sock.StuckAfter && !s.checked && w.Lag() == 0 && !w.spares(l) {
 		s.checked, r.stuck = true, true
 		w.checkRoute(l)
 	}
@@ -198,15 +201,22 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 			s.silent = true
 			l.tellSilence()
 		}
-		if s.inPanel {
+		if s.inPanel && !l.behindQueue() {
 			r.panelSilent++
 		}
 		l.abandon(&r.batch, r.Unanswered > 0 && s.unanswered >= r.Unanswered)
 	}
-	if s.unanswered >= r.Dead {
+	if s.unanswered >= r.Dead+queuedDead || s.unanswered >= r.Dead && (!l.behindQueue() || l.Streams() > 0) {
 		l.sock.Reset()
 	}
 }
+
+// spares reports whether the link is only behind a queue of its own, as far as the watcher can tell. It needs w.mu.
+func (w *Watcher) spares(l *Link) bool {
+	return w.deaf < sock.StuckAfter && l.behindQueue()
+}
+
+func (l *Link) behindQueue() bool { return l.opts.Queued != nil && l.opts.Queued() }
 
 func (l *Link) tellSilence() {
 	if l.opts.Silence != nil {

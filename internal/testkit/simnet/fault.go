@@ -28,13 +28,13 @@ func (n *Network) Isolate(name string) (heal func()) {
 }
 
 // DropStreams loses from now on all that is sent on the open streams among the named machines, as a firewall does that
-// has lost its state. Neither end is told. New streams and datagrams pass.
+// has lost its state. Neither end is told. New streams and datagrams pass, and so do the streams within a machine.
 func (n *Network) DropStreams(names ...string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, m := range n.machines {
 		for c := range m.conns {
-			if slices.Contains(names, m.name) && slices.Contains(names, c.out.to.name) {
+			if m != c.out.to && slices.Contains(names, m.name) && slices.Contains(names, c.out.to.name) {
 				c.in.dropped, c.out.dropped = true, true
 			}
 		}

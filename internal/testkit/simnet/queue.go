@@ -8,7 +8,7 @@ type queue struct {
 	freeAt time.Time
 }
 
-// LimitPackets lets a machine pass so many packets a second, both ways together. The rest wait their turn.
+// LimitPackets lets a machine pass so many packets a second, both ways together. The rest wait their turn, unless they stay on the machine.
 func (n *Network) LimitPackets(name string, perSecond int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -18,7 +18,7 @@ func (n *Network) LimitPackets(name string, perSecond int) {
 // queueTime takes a packet's turn at each end that has a limit, and returns how long that takes.
 func (n *Network) queueTime(from, to *Machine) (wait time.Duration) {
 	for _, name := range [...]string{from.name, to.name} {
-		if q, limited := n.queues[name]; limited {
+		if q, limited := n.queues[name]; limited && from != to {
 			wait = max(wait, time.Until(q.freeAt)) + q.each
 			n.queues[name] = queue{q.each, time.Now().Add(wait)}
 		}
