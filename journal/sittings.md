@@ -7,13 +7,17 @@ These were written down before any machine was borrowed. One machine carries a t
 1. **With the leader's zone cut off at 60,000 questions a second on 2,000 nodes,** is no live seat evicted, are 48,000 a second answered, and are errors and waits back within 10 s of the cut's end? `zone-fifth` asks it first, with each gateway as loaded.
 2. **Do gateways, ledger and 10,000 nodes carry 120,000 questions a second with 650,000 open streams,** for two minutes, with under 1 in 100,000 unanswered? `slack-tenth` asks it first, with each gateway and each process of phones as loaded.
 3. **When two of a shard's three replicas lose power under that load, is any token accepted twice?**
+4. **Do 10,000 platform processes in three regions** come up from cold, and finish a rollout in 300 s through the leader's death?
+
+[What the runs showed](sittings-results.md) has its own entry.
 
 | Run | Hosts; cores | Real | Driven |
 |---|---|---|---|
-| `zone-fifth` | 44; 210 | Every role. Nodes are thin | 99% of phones are light |
-| `zone-full` | 164; 838, the layout that [collapsed](full-scale.md#the-collapse) | Every role, with a process for each node | The same |
-| `slack-tenth` | 28; 174 | Gateways, ledger, issuers, log, witnesses, and thin nodes. Three relays serve real clients and replays | Light phones put their sealed requests on relays' links |
-| `slack-full` | 131; 1,026 | The same | The same |
+| `zone-fifth` | 44; 216 | Every role. Nodes are thin | 99% of phones are light |
+| `zone-full` | 164; 874: the layout that [collapsed](full-scale.md#the-collapse), with larger issuers | Every role, with a process for each node | The same |
+| `slack-tenth` | 43; 202 | Gateways, ledger, issuers, log, witnesses, and thin nodes. Three relays serve real clients and replays | Light phones put their sealed requests on relays' links |
+| `slack-full` | 248; 1,558 | The same | The same |
+| `platforms-full` | 47; 318 | Every role, with two processes for each seat | 97% of phones are light |
 
 Every answer is checked byte for byte, and every promise by the history. These runs say nothing of relays at 120,000 a second, nor of waits but beside their control.
 
@@ -38,7 +42,7 @@ Once `play` has ended on every host, gather the `out` folders:
 
 A zone's run takes about five minutes, and the other seven. `RATE` lowers the load, for a limit. To play `0ae1132c`, apply `experiments/pacing/thin-nodes-for-0ae1132c.patch` to it, and name its programs' folder in `BIN`.
 
-Look at two things after `slack-tenth`. A process of light phones gets 710 questions a second and has one core, and in the rehearsal, at 140 a second, it took 1.25 ms for each. And a gateway's host gets about 100,000 datagrams a second, where 53,000 packets kept four cores 62% busy.
+For `platforms-full`, put 80 ms between the zones, and give each seat's host 25 GB of disk for the releases.
 
 ## Thin nodes, and drivers
 

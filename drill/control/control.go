@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -219,7 +220,7 @@ func (f *Forwarder) dial(host uint16) (net.Conn, error) {
 // Connect opens a connection to each of the given hosts, so that no timed message pays for the first.
 // A host that cannot be reached is tried again by the first message that goes there.
 func (f *Forwarder) Connect(hosts []uint16) {
-	for _, host := range hosts {
+	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) { // A host is listed for each of its machines.
 		_ = f.call(host, message{Step: reply})
 	}
 }
