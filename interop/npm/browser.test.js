@@ -110,3 +110,12 @@ test("a page of another origin reaches nothing", async () => {
   const { call } = await browser.tab("http://other.localhost");
   assert.equal((await call("play", { ...device, chat: "", text: "q" })).code, "unavailable");
 });
+
+test("a browser that has no network is offline", async (t) => {
+  const { page, call } = await browser.tab();
+  const ask = (chat) => call("play", { ...device, state: "offline", chat, text: "q" });
+  assert.ok((await ask("before")).whole);
+  await page.context().setOffline(true);
+  t.after(() => page.context().setOffline(false));
+  assert.equal((await ask("after")).code, "offline");
+});
