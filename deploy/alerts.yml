@@ -243,11 +243,11 @@ groups:
         # The pool's newest release is measured against the other that it ran in the last hour, or the best of them.
         expr: >-
           (sum by (pool, release) (increase(blindlot_model_answers_total{outcome=~"failed|empty"}[5m])) / (sum by (pool, release) (increase(blindlot_model_answers_total{outcome!="rejected"}[5m])) > 0)
-          and on (pool, release) blindlot_controller_pool_newest_release
+          and on (pool, release) blindlot_controller_pool_newest_release == 1
           and sum by (pool, release) (increase(blindlot_model_answers_total{outcome=~"failed|empty"}[5m])) >= 5)
           > on (pool) group_left () 0.01 + 2 * min by (pool) (
           sum by (pool, release) (increase(blindlot_model_answers_total{outcome=~"failed|empty"}[1h])) / (sum by (pool, release) (increase(blindlot_model_answers_total{outcome!="rejected"}[1h])) > 0)
-          unless on (pool, release) blindlot_controller_pool_newest_release)
+          unless on (pool, release) blindlot_controller_pool_newest_release == 1)
         for: 1m
         labels: {severity: page}
         annotations:
@@ -257,10 +257,10 @@ groups:
         # The sums have noise, so each release needs 500 answers.
         expr: >-
           (sum by (pool, release) (increase(blindlot_model_first_token_seconds_total[3m])) / (sum by (pool, release) (increase(blindlot_model_finished_answers_total[3m])) >= 500)
-          and on (pool, release) blindlot_controller_pool_newest_release)
+          and on (pool, release) blindlot_controller_pool_newest_release == 1)
           > on (pool) group_left () 0.25 + 1.5 * min by (pool) (
           sum by (pool, release) (increase(blindlot_model_first_token_seconds_total[1h])) / (sum by (pool, release) (increase(blindlot_model_finished_answers_total[1h])) >= 500)
-          unless on (pool, release) blindlot_controller_pool_newest_release)
+          unless on (pool, release) blindlot_controller_pool_newest_release == 1)
         for: 1m
         labels: {severity: ticket}
         annotations:

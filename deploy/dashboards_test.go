@@ -59,13 +59,15 @@ type sample struct {
 }
 
 // query returns an expression's samples, and fails unless one is a number.
+// The site runs no model, so a ratio of a model's counts must only find its series: it is 0 over 0.
 func (s *site) query(v viewer, expr string) ([]sample, error) {
 	var reply struct{ Data struct{ Result []sample } }
 	body, err := serve.Get(s.Context(), http.DefaultClient, "http://"+v.prometheus+"/api/v1/query?query="+url.QueryEscape(expr))
 	if err == nil {
 		err = json.Unmarshal(body, &reply)
 	}
-	if err == nil && !slices.ContainsFunc(reply.Data.Result, func(s sample) bool { return s.Value[1] != "NaN" }) {
+	ofModel := strings.Contains(expr, "blindlot_model_") && strings.Contains(expr, " / ")
+	if err == nil && !slices.ContainsFunc(reply.Data.Result, func(s sample) bool { return ofModel || s.Value[1] != "NaN" }) {
 		err = errors.New("no data")
 	}
 	if err != nil {

@@ -116,6 +116,7 @@ tests:
     input_series:
       - {series: 'blindlot_canary_answered_timestamp_seconds', values: 0+60x30}
       - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="b"}', values: 1x30}
+      - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="a"}', values: 0x30}
       - {series: 'blindlot_model_answers_total{pool="chat",release="a",outcome="whole"}', values: 0+160000x30}
       - {series: 'blindlot_model_answers_total{pool="chat",release="a",outcome="failed"}', values: 0+160x30}
       - {series: 'blindlot_model_answers_total{pool="chat",release="b",outcome="whole"}', values: 0x10 144+144x19}
@@ -133,6 +134,7 @@ tests:
     input_series:
       - {series: 'blindlot_canary_answered_timestamp_seconds', values: 0+60x30}
       - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="b"}', values: 1x30}
+      - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="a"}', values: 0x30}
       - {series: 'blindlot_model_answers_total{pool="chat",release="a",outcome="whole"}', values: 0+1536x30}
       - {series: 'blindlot_model_answers_total{pool="chat",release="a",outcome="failed"}', values: 0+64x30}
       - {series: 'blindlot_model_answers_total{pool="chat",release="b",outcome="whole"}', values: 0+157x30}
@@ -150,6 +152,7 @@ tests:
     input_series:
       - {series: 'blindlot_canary_answered_timestamp_seconds', values: 0+60x30}
       - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="b"}', values: 1x30}
+      - {series: 'blindlot_controller_pool_newest_release{pool="chat",release="a"}', values: 0x30}
       - {series: 'blindlot_model_finished_answers_total{pool="chat",release="a"}', values: 0+32000x30}
       - {series: 'blindlot_model_first_token_seconds_total{pool="chat",release="a"}', values: 0+32000x30}
       - {series: 'blindlot_model_finished_answers_total{pool="chat",release="b"}', values: 0x10 1600+1600x19}

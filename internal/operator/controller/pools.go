@@ -51,7 +51,7 @@ func describeCohorts(part plan.Part, picture *health.Picture, rollout *api.Progr
 }
 
 var newestRelease = prometheus.NewDesc("blindlot_controller_pool_newest_release",
-	"1 for the release of the pool's latest rollout, while seats run it.", []string{"pool", "release"}, nil)
+	"Of the releases that seats run, 1 for that of the pool's latest rollout, and 0 for the others.", []string{"pool", "release"}, nil)
 
 // poolMetrics are those of each pool. A fleet that names none has one, whose label is empty. A replica that does not lead has none.
 type poolMetrics struct{ *controller }
@@ -93,9 +93,11 @@ func (m poolMetrics) Collect(out chan<- prometheus.Metric) {
 	}
 	status := l.gauged()
 	for _, c := range status.Cohorts {
+		newest := 0.0
 		if c.Newest {
-			out <- prometheus.MustNewConstMetric(newestRelease, prometheus.GaugeValue, 1, c.Pool, c.Release.String())
+			newest = 1
 		}
+		out <- prometheus.MustNewConstMetric(newestRelease, prometheus.GaugeValue, newest, c.Pool, c.Release.String())
 	}
 	for _, p := range status.Pools {
 		for _, g := range poolGauges {
