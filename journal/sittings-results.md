@@ -12,7 +12,8 @@ So waits say little. The control crosses a cut zone, and then has no p99.
 | `zone-fifth`, 12,900 a second | `ac64f9eb` | 97% | 14 of 1,447,089 | **17** | Yes |
 | The same, on issuers with no IFMA | `cc8f144d` | **1%** | 1,294,104 | 0 | **Never** |
 | `zone-full`, 60,000 a second | `f1a80924` | 43,402 a second, **72%** | 307,236 of 6,723,755, of which the generator shed 257,826 | **151**, many of which only rested as slow | **No: after 25 s** |
-@ZONE@
+| `zone-fifth` | `eefabcce` | 98% | 2 of 1,447,089 | 0 | Errors, yes. **Waits, no:** a p99 of 901 ms, from 240 before the cut |
+| The same hosts, at 18,000 a second | `eefabcce` | 96% | 291 of 2,018,797 | **108** | **No:** 33 failed later, and the p99 was 3.4 s, from 0.6 |
 
 No promise broke in any of them, though in the second some phones never finished their records.
 
@@ -21,6 +22,8 @@ No promise broke in any of them, though in the second some phones never finished
   No run on one machine had ever starved the issuers. [Full issuers](full-issuers.md) has the cure. Later runs gave issuers twice the cores, so they do not test it.
 - **At 60,000 the fleet no longer collapses, and it still fails.** It was short before the cut: the p99 was 1.4 s, and 0.4% of questions failed. In the cut, open streams went from 165,000 to 500,000 and the p99 to 25 s, while only 16,000 questions ended as `busy`.
   The gateways' hosts were full, but took 8,000 datagrams a second where they had taken up to 29,000. So chunks had fallen back to the links, and no gateway had limited its relays. `5e2534fc` mends the three causes that we inferred. The run kept no metrics of the gateways, and it has not been repeated at this load.
+- **With that mend, a gateway answered 2,890 questions a second in the cut,** where those of `zone-full` managed 1,550, and open streams grew by at most 60%. But these hosts lost at most 24% of their time, so the two runs are not alike.
+  Pairs halve the datagrams, and delay an answer's middle: the chunks' p99 went from 85 ms in the first run to 214.
 
 ## Twice the peak
 
@@ -55,12 +58,15 @@ Each seat has a platform's process and a node's, 333 seats to a host, with 80 ms
 | `ac64f9eb`, with 2 cores for a replica and its tunnel | **Not up in 3 minutes.** 21 terms, and downloads' handshakes were refused among the sessions' | | |
 | `cc8f144d`, with 4 | One term, and the release was on the two hosts that we looked at within 100 s. But 1,083 nodes could not listen: the drill had numbered ports across all hosts, into the range that they dial from | | |
 | `57173fb4` | 135 s | Every seat was live again 272 s after the order | 0 of about 1,005,000, by the progress lines. **We gave the hosts back before the drill had judged the promises** |
-@PLATFORMS@
+| `16aae3b5` | 130 s, with two terms | The controller moved all 10,000 in 280 s, and the new leader knew them all. **The drill's row failed,** since it waits for all to be live at once, and up to 200 rested as slow | The fabric failed none of 1,032,379, and no promise broke. **One process of phones shed 12,793,** which fails the run |
+
+In the last run one host lost 56% of its time, and had 156 of those resting seats. The warm p99 was 859 ms, beside the control's 868. The leader took 0.85 cores in the rollout, on a host that lost a quarter of its time.
+The third run's hosts seemed to hang at their end. The drill's control had been greeting each host once for every platform, which took nine minutes.
 
 [Starved replicas](starved-replicas.md) has the cure for the first. The replicas' cores doubled with it, so these runs do not show what it gains by itself.
 
 ## What we would do next
 
-1. Start a tenth more hosts than a run needs, load them briefly, and give back the slowest. Starting 254 hosts cost 90 core-hours, and each false start as much again.
+1. Start a tenth more hosts than a run needs, load them briefly, and give back the slowest. Starting 254 hosts cost 90 core-hours, and the two false starts 250 more.
 2. Have the driven phones obey a gateway's credit and choose between two gateways, as a relay does.
 3. Keep each gateway's open requests, credit, lag and resends in the run's record.
