@@ -224,6 +224,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [credit-and-pairs](credit-and-pairs.md): Credit at the relays, two chunks to a datagram, and evictions of live seats
 - [sittings](sittings.md): A zone cut, and twice the peak: the runs on many hosts
 - [sittings-results](sittings-results.md): What the runs on many hosts showed
+- [slow-hosts](slow-hosts.md): A host that is too slow for its dials
 - [full-scale](full-scale.md): The full scale
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [flaky-tests](flaky-tests.md): Tests that failed now and then, and the stages of CI

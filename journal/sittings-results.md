@@ -39,7 +39,7 @@ No promise broke in any of them, though in the second some phones never finished
 - **We had sized hosts by their cores, and the tunnel was the limit.** It passes about 45,000 datagrams a second, and 650,000 streams send 4.3 million. So the layout went from 42 gateways to 87. Above 256 hosts this network delays first packets, which ruled out more.
 - **The first run also found two faults of ours.** A cold start with no load took 138 s, since two lost pings had every gateway doubt a whole zone, which lost more. And a third of the sound seats stayed evicted while their hosts' tunnels queued. The next cold starts took 23 and 24 s.
 - **The first false start was the rig's.** 123 thin nodes with two sockets for each of 90 gateways passed a process's limit of 20,000 files. Each host now has three such processes.
-- **In the second, three slow hosts of 81 never became reachable.** They were busy for 100 s with no load, and had 3,248 of the 11,000 links that they needed. We gave back those three and two slow gateways, and planned the run again without them. For that run we also let the drill begin after 45 s whatever was live, which proved needless.
+- **In the second, three slow hosts of 81 never became reachable.** They were busy for 100 s with no load, and had 3,248 of the 11,000 links that they needed. We gave back those three and two slow gateways, and planned the run again without them. For that run we also let the drill begin after 45 s whatever was live, which proved needless. [Slow hosts](slow-hosts.md) has a cure, which no real host has run.
 - **At 120,000 a second many gateways' hosts were full.** Those that had fallen back to links took 13,000 to 18,000 datagrams a second, and had almost no idle time. One to three hosts of nodes were out of reach at any time.
   **The failures were nearly all the driven phones'.** Each process of those keeps to its own gateway while that calls itself fit, and obeys no credit. The real clients went through relays, which choose among all gateways, and none of their 12,000 questions failed in those two minutes. In the next 70 s, with the power cut, 17 of 7,000 did.
   That does not show that real relays would have carried the load. It shows that this driver cannot judge a fleet with uneven hosts, and should spread its load as a relay does.
