@@ -50,13 +50,15 @@ func (w *bed) askWhen(length time.Duration, may func() bool) (calls []*call) {
 func TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets(t *testing.T) {
 	new(bed).play(t, world.Config{Seats: 40, Node: `{"slots": 100}`}, func(w *bed) {
 		w.engine = repeats(15)
-		var packets, datagrams atomic.Int64
+		// A datagram may hold a pair, or chunks of several answers, so the chunks in it are counted.
+		const chunkSize = 287
+		var packets, inDatagrams atomic.Int64
 		w.Net.Watch(func(p simnet.Packet) {
 			if p.From == w.gateway.Name || p.To == w.gateway.Name {
 				packets.Add(1)
 			}
 			if p.Datagram {
-				datagrams.Add(1)
+				inDatagrams.Add(int64(p.Size / chunkSize))
 			}
 		})
 		time.Sleep(8 * time.Second) // The gateway times the way to each node.
@@ -90,7 +92,7 @@ func TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets(t *testing.T) {
 			t.Errorf("the questions ended as %v", outcomes)
 		}
 
-		datagrams.Store(0)
+		inDatagrams.Store(0)
 		after := w.askSteadily(time.Second)
 		time.Sleep(2 * time.Second)
 		for _, c := range after {
@@ -98,8 +100,8 @@ func TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets(t *testing.T) {
 				t.Fatalf("with the queue gone, a question got %v", err)
 			}
 		}
-		if got := int(datagrams.Load()); got < 6*len(after) {
-			t.Errorf("with the queue gone, %d answers took only %d datagrams", len(after), got)
+		if got := int(inDatagrams.Load()); got < 10*len(after) { // Each has about 11.
+			t.Errorf("with the queue gone, only %d chunks of %d answers came in datagrams", got, len(after))
 		}
 	})
 }
