@@ -52,14 +52,36 @@ These are three runs of `knee.json` at `d3936089`, on one quiet guest. Cells giv
 
 | Row | Its limit, as far as we know |
 |---|---|
-| The wait | **Met in one run of three.** The other two look like relays that keep giving up the short aim, but those runs had no trace. Six relays share the cores. One that has given up takes what the others leave, which may make theirs fail in turn. Try making all relays' trials begin together, by the wall clock |
+| The wait | **Met in one run of three.** The other two look like relays that keep giving up the short aim, but those runs had no trace. Six relays share the cores. One that has given up takes what the others leave, which may make theirs fail in turn. [Trials that begin together](#two-cures-that-showed-no-gain) did not help |
 | Goodput | No run had both 0.9 and 150 ms. A short wait left about a tenth of the cores idle. At twice the load relays refuse about 11,000 times a second, which we put at 0.7 of a core. A refused `Prepare` could count as its question's first refusal, which would save a fifth of that |
-| Chunks | Missed even with short waits, so a queue for cores is not the only cause. With no overload, at 2,200 a second, their p99 was 46 to 50 ms in a run's first ten seconds and 156 to 197 in the next. Not traced |
+| Chunks | Missed even with short waits, so a queue for cores is not the only cause. With no overload, at 2,200 a second, their p99 was 46 to 50 ms in a run's first ten seconds and 156 to 197 in the next. [Pairs explain that](#two-cures-that-showed-no-gain) |
 | Broken answers | We think that they are booked questions, which waited up to 11 s of a slack of 12. A phone does not know how long its answer will take |
 | 4,000 a second on 20 cores; `cuts.py` | Not measured on this code |
 
 On three cores of a busy guest, one run held 650 to 750 answers a second at a p99 of 108 to 179 ms for 25 s, of a most of 876. It gave the aim up when neighbours took the cores.
 At `small`, on cores that other work shared, `surge` passed. `overload` failed with a goodput of 0.767, and `faults-in-overload` met its rows but failed, since its starved generator never asked 6 questions. Each ran once, with an aim of 7 ms where 6 shipped, and with no run of the old code beside it.
+
+## Two cures that showed no gain
+
+`overload.json` at `small` has not regressed. On 20 cores, in turn, its goodput was 0.908, 0.923 and 0.922, and at `ac64f9eb` 0.757, 0.920 and 0.912. The host stole 23% of the time in the run that failed, and 8% in the new code's first.
+The new code's runs had both of these cures compiled in and switched off. Neither ships.
+
+**Trials that begin together.** A relay that had given up its aim tried again at the next multiple of 15 s on the wall clock. We played a cut of `knee.json` at `small`, with three relays on three cores, beside that drill.
+The second cure's draft was on in the same runs. Cells give the run's last ten seconds, at three times the base rate.
+
+| Code | Answers a second | p99, ms |
+|---|---|---|
+| As shipped | 102, with 23% stolen; 643; 669 | 1,165; 113; 134 |
+| With both cures | 554; 449; 635 | 553; 404; 765 |
+
+Waits were long whenever a relay had given up, and short only while none had. In most such stretches one relay gave up first, and one or both of the others within 10 s. So the suspicion stands, but beginning together did not keep them together.
+
+**Pairs only after a queue of 200 ms.** One tick with a wait of 48 ms starts [pairs](credit-and-pairs.md). At a steady load the open requests are then over nine tenths of what they were, which takes the share to all and by the code keeps some for about two minutes.
+That delays chunks by a pace of 150 ms. Processors are not the cause, since a gateway used 6% of its own. In overload the share was over 0.8 in all six runs above, which is why chunks miss 100 ms even when first words are prompt.
+
+`experiments/admission/pairs-after-a-lasting-queue.patch` ignores a shorter pause. We played 1,800 questions a second for 30 s on eight cores, three times each.
+On a quiet host neither code made pairs, and chunks' p99 was 37 to 51 ms. While the host took the cores, in two runs without the patch and one with it, queues lasted for up to 0.3 to 1.8 s, both codes made pairs, and it was 279 to 488 ms.
+No run had only short pauses, which is where the two differ. The patch's test shows that case, and its cost in a lost zone was not measured.
 
 ## The tests
 
