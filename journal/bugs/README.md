@@ -193,6 +193,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [heif-keeps-colour-profile](heif-keeps-colour-profile.md): A HEIF or AVIF kept its ICC profile
 - [heif-keeps-thumbnail](heif-keeps-thumbnail.md): A HEIF kept its thumbnails and other pictures
 - [held-first-output-takes-a-chunk-along](held-first-output-takes-a-chunk-along.md): A near seat's first output could take the next chunk along
+- [held-question-given-up](held-question-given-up.md): A question that was held through a burst was given up just before its turn
 - [held-seats-in-a-trial](held-seats-in-a-trial.md): Seats that are held out were misjudged in a rollout's trial
 - [hello-over-ipv6-minimum](hello-over-ipv6-minimum.md): The phone's QUIC hello was too large for the smallest IPv6 path
 - [helm-rollback-never-reaches-broken-pod](helm-rollback-never-reaches-broken-pod.md): Undoing a Helm upgrade never reached the broken pod
