@@ -1,9 +1,3 @@
-// Package monitor lets anyone audit the log. A monitor rebuilds the tree from
-// C2SP tiles, reads every entry, and holds the checkpoints that phones hand it
-// against its own copy. A fork becomes Evidence that can be checked offline.
-//
-// It needs only the trust root, and sees only public data and the checkpoints
-// that it is handed. It trusts no relay: it verifies all that it reads.
 package monitor
 
 import (

@@ -1,16 +1,3 @@
-// Package platform stands in for a machine's trusted hardware and its host.
-//
-// As hardware, it holds each seat's sealed root key, measures the binary and
-// configuration that it really launches, and signs quotes whose every field but
-// the node's key is its own. The root key never enters a node's process. By
-// default that key is the only root of trust, so whoever controls this process controls its seats.
-// If the trust root demands hardware, the platform runs in a confidential guest, whose chip reports on each quote.
-// Outside a development fleet it quotes only nodes that it has confined.
-//
-// As host, it reports its nodes' health to the controller, fetches the releases
-// that it is ordered to run, and restarts nodes. It sees no question. It keeps
-// its last orders on disk, so it can restart while the log is down. Nodes die
-// with it.
 package platform
 
 import (

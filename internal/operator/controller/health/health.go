@@ -1,14 +1,3 @@
-// Package health judges which seats phones would get an answer from. It has no
-// I/O and no clock: the controller feeds it platforms' heartbeats, gateways'
-// reports and a time that never steps.
-//
-// Gateways say whether a seat can be reached, by majority. Its own platform says
-// whether its node answers a test question. A controller that hears nothing
-// therefore finds nobody at fault. Gateways that miss most of the fleet may be cut
-// off themselves, so they are believed only if those of two zones agree, where
-// there are two, and the seat's platform is gone too. A leader that hears fewer gateways
-// than another replica holds silence against nobody. Nothing here is replicated: a new
-// leader starts from the heartbeats that its own replica has heard.
 package health
 
 import (

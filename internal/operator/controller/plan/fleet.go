@@ -1,12 +1,3 @@
-// Package plan decides each seat's state and release. It has no I/O and no
-// clock: the controller feeds it the fleet's health, orders and a time that
-// never steps, and logs the result before it calls Step again.
-//
-// Only withdrawing a release or a seat takes the live count under the floor. A
-// dead seat that cannot be taken out stays listed, since phones refuse a smaller
-// fleet outright but can redraw around a dead seat.
-//
-// TestSimulation states what every rollout keeps to, and checks it.
 package plan
 
 import (

@@ -1,8 +1,3 @@
-// Package speed finds the seats that are slow by their own nodes' measurements. It has no I/O, no clock and no state.
-//
-// A seat is slow only beside its peers, so a fleet that is overloaded or has a large model has no slow seat.
-// Phones can aim questions at a seat, so whatever its load explains is not held against it.
-// Nothing here counts users' failures. journal/slow-seats.md has the reasons for each limit.
 package speed
 
 import (
