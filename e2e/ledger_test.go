@@ -102,7 +102,7 @@ func (f *fleet) startOutsideUp(machines ...topology.Machine) {
 	}
 }
 
-// The procedure of docs/operations/ledger-five.md.
+// The procedure "Add or retire shards" of docs/operations/ledger.md.
 func TestAFleetGrowsToAShardOfFiveWhichRestartsBesideADeadReplica(t *testing.T) {
 	takeTurn(t)
 	f := startFleet(t, 1, func(top *topology.Topology) { top.MinKeyLifetime = config.Duration(time.Second) })

@@ -92,3 +92,18 @@ and a device earns a move for 3%. [The manual](../docs/operations/deploy.md#spar
 
 - That the 2 s came from the gateway's patience, which its own lateness stretches. In the traced runs the gateways were prompt.
 - That a slice of 164 ms long after the cut was the fabric's. All four processes of phones were collecting garbage at once.
+
+## Spare slots
+
+How full may nodes be, when phones draw blindly?
+
+| Slots a node | Highest load at which under 1% of questions move | At a higher load | Peak load that bears the loss of one zone in three |
+|---|---|---|---|
+| 8 | 40% | At 55%, 2.5% move and the p99 wait is 1 s. At 80%, 13% move | **26%** |
+| 16 | 55% | At 65%, 1.8% move. At 80%, 7% | **36%** |
+| 64 | 72% | At 80%, 2.3% move | **48%** |
+| 176 | 77% | Not measured | **51%** |
+
+The first three rows are one minute each of `zone-loss.json`'s questions with no fault, on 6 to 15 nodes, of which three in ten are a quarter slower. The last is that workload itself, once its zone is lost.
+
+Relays and gateways need room too. When a zone goes, over half of all open answers ask to be resumed within a second, most on a new connection. [Sizing](../docs/performance.md#sizing) leaves them 40% of their cores after the loss.
