@@ -1,12 +1,3 @@
-// Package model is the engine that fronts a local OpenAI-compatible model
-// server, such as vLLM or llama.cpp, which the platform has measured and launched.
-//
-// Outside a development fleet the server is llama.cpp or vLLM, with options that are known to be safe (see launch.Model.Check).
-// It is reached only through a Unix socket, and gets only requests that were rebuilt from package chat's
-// allow-list, within the measured limit of tokens. The engine streams from it, and so sees whether an answer
-// makes progress and how it ends: one that is cut short or empty ends in a typed error. The server's own words about a failure
-// go nowhere, since they may quote a question. Test questions tell a question's fault from the server's.
-// A turn may reuse what the server has read of its own chat, and of no other.
 package model
 
 import (

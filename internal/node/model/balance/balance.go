@@ -1,9 +1,3 @@
-// Package balance schedules the turns of one seat over its model servers. It chooses each turn's server, decides when a long prompt
-// may be read, and says when the seat should turn new chats away. It has no I/O and no clock, so drill/capacity drives it as the node does.
-//
-// A turn's choice depends on its own chat's record, and on sums over all turns. So it reveals how busy a server is, as any wait does,
-// and nothing of what another chat has cached. Every size is an estimate, and a wrong one costs only time.
-// journal/filling-the-gpus.md has the figures behind each rule.
 package balance
 
 import (

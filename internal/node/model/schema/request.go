@@ -1,10 +1,3 @@
-// Package schema handles the JSON Schemas, patterns and grammars of a request, inside the node. It has three jobs:
-//
-//   - [Check] refuses what could end or hold up a model server, and what no answer could be checked against.
-//   - A [Grammar] binds the model to the rest, and lets it write every value that the app allows.
-//   - A [Validation] and [Expression.Whole] compare a finished answer with what the app wrote, whichever server made it.
-//
-// The work of each is bounded. Errors name a field, a keyword or a format, and quote no other value.
 package schema
 
 import (
