@@ -154,3 +154,31 @@ An earlier trial straight to vLLM, with prompts of 2,000 tokens, gave the short 
 
 The chunk must break no release. vLLM does not start if it is longer than the context. With some models it must read a photo in one step, and one that is larger than the chunk would wait for ever.
 So the platform reads the model's `config.json`, and gives those no chunk. We found both in vLLM's source. A chunk equal to the context ran, and no model with such photos has.
+
+## Sizing a pool
+
+These figures are **simulated**, with the node's real balancer and the controller's real resting, by `go run -C drill ./cmd/blindlot-capacity`. The GPU's speeds are assumptions, for a model of 8 billion weights on an H200.
+Four turns in five are later ones, and half of the chats are loops of tools. Answers have 1,570 tokens on average, with their reasoning. The pool has 50 seats of eight GPUs, and one seat runs at half its speed.
+A wait is the time to the first token, less 50 µs for each token that the chat's last GPU lacked. *Use* is output, as a share of the most that a GPU can write.
+
+| Questions a second, for each GPU | Use | p99 wait | An answer's tokens a second | Turns that hit the cache | GPUs for 60,000 a second |
+|---|---|---|---|---|---|
+| 2.15 | 82% | 230 ms | 52 | 47% | 27,900 |
+| 2.6 | 97% | 415 ms | 27 | 40% | 23,100 |
+
+Choose the row by the speed that answers need, and add half again to lose one zone of three. No long prompt waited over 3.5 s. The waits leave out the fabric's own time, and vLLM's for a template or grammar.
+
+Smaller seats wait longer. At 82% use, with all seats sound and that larger chunk, the p99 is 220 ms with eight GPUs a seat, 230 with four, 360 with two and 650 with one.
+The table has steps of 8,192 tokens. With 2,048, which is vLLM's default on an A100 or a smaller GPU, the waits are 250 and 425 ms. A release that gives `--max-num-batched-tokens` of 4,096 or more gets a larger chunk, and 225 and 340 ms.
+
+**Memory decides how many turns hit the cache.** A busy GPU writes over its free memory within a minute or two, which catches a loop of tools and not a person who answers after five minutes.
+Measure `cached_tokens` on your own traffic. A model with a smaller state, or an 8-bit cache, keeps more chats.
+
+Where servers have few slots, as llama.cpp's do, the slots set the limit. This is the highest use of them at which 99% of turns get one within 250 ms, by `go test ./internal/node/model/balance -run '^$' -bench SeatUse -benchtime 1x`.
+Answers take 4 s on average there, and a moved chat stops its new server for 240 ms.
+
+| Slots a server | A seat of 1 server | A seat of 8 |
+|---|---|---|
+| 8 | 39% | 69% |
+| 22 | 61% | 76% |
+| 64 | 77% | 85% |

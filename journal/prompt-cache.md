@@ -163,3 +163,25 @@ Its ratios were 0.77 to 1.04, and 0.76 at turn 1, which we do not take for a gai
 
 We expected the cache to remove nearly all of the reading at full scale. It does only if memory allows: a GPU that takes 4.7 questions a second, each with 0.8 GB of state, needs 1.1 TB to keep a chat for a person's usual five minutes.
 Loops of tools hit with far less. vLLM's offloading to the host's memory is not on the list of safe options, and would be the next thing to read.
+
+## Twenty turns beside a bare server
+
+`BenchmarkLongChats` plays ten chats of 20 turns on SmolLM2-135M-Instruct, each with its own system prompt of 2,000 tokens, over a link of 60 ms.
+Each turn goes through `blindlot proxy`, and also straight to a second llama.cpp with the same slots and its own caches on. The figures are from servers with four slots, as the node has, and the benchmark now gives them five.
+
+```sh
+make model && go test ./e2e -run '^$' -bench LongChats -benchtime 1x -timeout 0 -v -llama-threads 2 -answer-tokens 2
+```
+
+These are single runs, of 20 to 30 minutes a row on the whole model, and turn 20 has about 3,850 tokens. The AMD EPYC had other work, so **the times are rough**: in the second row, turns 2 to 20 had ratios from 0.80 to 1.27.
+The target is 1.1 times the direct wait, or 25 ms more, and 1.1 times the tokens.
+
+| Open chats | First token of turn 20, median: proxy | Direct | Ratio | Tokens read, proxy ÷ direct |
+|---|---|---|---|---|
+| 2, one asking at a time. One thread, and only seven chats were finished | 2.84 s | 2.75 s | 1.03 | 1.00 |
+| 10, one asking at a time | 2.76 s | 2.71 s | 1.02 | 1.00 |
+| The same with one thread on cores of its own, and the model cut to one layer by `scripts/cut-model.py` | 260 ms | 243 ms | 1.07 | 1.00 |
+
+With four asking at once, which fills every slot, turns 2 to 7 waited 4.37 s on average against 4.44, and read the same tokens. **The slowest of each four waited twice as long as directly.**
+Give the server one slot more than the node, and that falls to about 1.3 times. [one-inference](one-inference.md#llamacpp) has both runs.
+On overloaded cores the one-layer model misses the target for time, since the fabric's own work weighs most there. Both sides alike has those runs.
