@@ -200,6 +200,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [specification-review](specification-review.md): Reading the code against its specifications
 - [protocol-review](protocol-review.md): A review of the new protocol
 - [attacks-on-new-rules](attacks-on-new-rules.md): Attacking the approval, resumes and early data
+- [attacks-and-their-tests](attacks-and-their-tests.md): Known attacks, each with its defence and its test
 - [replaced-tests](replaced-tests.md): Tests that were replaced, and whether anything was lost
 - [speed-review](speed-review.md): Reading the changes that were made for speed and overload
 - [recovery-review](recovery-review.md): Reading the changes to failure detection, admission and the load generator
@@ -240,6 +241,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [tests-off-real-time](tests-off-real-time.md): Moving four packages' tests onto the simulated clock
 - [test-bed](test-bed.md): One test bed, with the real servers
 - [promise-check](promise-check.md): Checking every promise on the final code
+- [promise-check-lives](promise-check-lives.md): Checking the promises after lives, senders, named answers and rests
 - [replaced-workloads](replaced-workloads.md): Two failed workloads, and whether they were wrong
 - [hostile-at-scale](hostile-at-scale.md): The hostile workload on 2,000 nodes
 - [first-fault-runs](first-fault-runs.md): The first fault runs

@@ -2,7 +2,7 @@
 //
 // It reads what phones sent and got back, what nodes could open, and the log's own bytes. It is
 // written from docs/protocol and imports nothing of the product, so a bug there cannot hide itself
-// here. docs/promises.md says what each finding means.
+// here. docs/promises.md says what a history cannot show.
 package check
 
 import (
@@ -16,21 +16,48 @@ import (
 
 // The names of the findings. Every verdict has them all.
 const (
-	UnverifiedSeals   = "P1_unverified_seals"
-	Fallbacks         = "P1_fallbacks"
-	Inconsistent      = "P2_inconsistent_checkpoints"
-	LostEntries       = "P2_lost_entries"
-	AcceptedTwice     = "P3_tokens_accepted_twice"
+	// UnverifiedSeals counts seals under a checkpoint that the phone had not accepted, to a seat that is out, or to anything but that seat's
+	// logged release. A seal to a seat or release that the approval lacks. A node that runs other software than was sealed to. A seal to a
+	// key that the adversary forged.
+	UnverifiedSeals = "P1_unverified_seals"
+	// Fallbacks counts a node opening what was not sealed to it. An answer without a seal. A seal under an older manifest than the phone had
+	// when it was asked. An envelope that leaves with no guard under a view over 30 s old. A relay that vouches for a view from before a
+	// revocation.
+	Fallbacks = "P1_fallbacks"
+	// Inconsistent counts accepted checkpoints that are no prefix of the final log, or that go back. Final logs that differ. An honest
+	// witness cosigning a fork.
+	Inconsistent = "P2_inconsistent_checkpoints"
+	// LostEntries counts acknowledged releases that the final log lacks at their index.
+	LostEntries = "P2_lost_entries"
+	// AcceptedTwice counts second acceptances. A token was accepted if a node opened a question with it, or the phone heard from a node.
+	AcceptedTwice = "P3_tokens_accepted_twice"
+	// BadTokensAccepted counts invalid or expired tokens that reached a node.
 	BadTokensAccepted = "P3_bad_tokens_accepted"
-	UnfairDraws       = "P4_unfair_draws"
-	Exposure          = "P4_exposure"
-	WrongAnswers      = "P5_wrong_answers"
-	RanTwice          = "P5_ran_twice"
-	ResumesObeyed     = "P5_bad_resumes_obeyed"
-	NoOutcome         = "P5_no_outcome"
-	Plaintext         = "P5_plaintext_found"
-	MarkedDevices     = "marked_devices"
-	MissingEvidence   = "missing_evidence"
+	// UnfairDraws counts a second free draw, or redraws beyond 4 + n/32 for n chats, and 4 more in a run that is long enough for an
+	// overdraft. A later turn that draws, or starts anywhere but at its chat's seat. A sender with a second free draw in a day and a shift,
+	// with over two moves a day, or with an unnamed request at a seat that it did not then hold. An unnamed chat that draws while its sender
+	// has a seat, except once at a change of shift. A draw that fits no manifest as new as the phone's, one below the app's or the roster's
+	// floor, or one made ahead with under 97% live. A seal to a seat that the question did not hold.
+	UnfairDraws = "P4_unfair_draws"
+	// Exposure counts a seat drawn too often, or compromised seats drawn too often by one phone or by all targets. Fair draws fail this less
+	// than once in 10^8 histories. It catches gross bias in every run, and a workload's exposure rows set exact bounds for each attack.
+	Exposure = "P4_exposure"
+	// WrongAnswers counts answers that are altered, another's, repeated, or cut short without an error.
+	WrongAnswers = "P5_wrong_answers"
+	// RanTwice counts a node starting a question that it is still answering.
+	RanTwice = "P5_ran_twice"
+	// ResumesObeyed counts a node answering a resume that the adversary forged or replayed.
+	ResumesObeyed = "P5_bad_resumes_obeyed"
+	// NoOutcome counts questions or attempts with neither an answer nor an error.
+	NoOutcome = "P5_no_outcome"
+	// Plaintext counts questions in the clear in what a relay is sent, or in any server's data folder, temporary folder or log, or a file
+	// that a node has open, there also as hex or base64. A node that opens any file for writing.
+	Plaintext = "P5_plaintext_found"
+	// MarkedDevices counts a header that reaches a node. One token on two questions. The use of a key that is not in the log. A relay
+	// forwarding a copy of a first flight.
+	MarkedDevices = "marked_devices"
+	// MissingEvidence counts a history without the log, questions or nodes' notes. An answer that no node noted.
+	MissingEvidence = "missing_evidence"
 )
 
 // Names lists the findings.
