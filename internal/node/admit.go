@@ -26,9 +26,9 @@ func (n *Node) run(ctx context.Context, u *upload, refusedAt nodestate.Load, a *
 	q := u.question()
 	q.NextTick, q.Pad = a.nextTick, a.pad
 	if size := uint64(u.turn.Keep); 0 < size && size <= uint64(len(q.Body)) {
-		if key, kept := n.history.keep(q.Body[:size]); kept {
+		if key, kept := n.history.keep(q.Body[:size], u.turn.Chat); kept {
 			a.sayKept(envelope.Kept{Key: key, Life: n.history.life})
-			defer n.history.release(key.Handle())
+			defer n.history.release(historyHandle(key, u.turn.Chat))
 		}
 	}
 	a.conclude(n.infer(ctx, q, a))
@@ -64,7 +64,7 @@ func (n *Node) admit(ctx context.Context, u *upload, refusedAt nodestate.Load, a
 		n.parts.forget(key.ID)
 	}
 	if u.turn.HistoryParts > 0 {
-		n.history.forget(u.turn.History.Handle())
+		n.history.forget(historyHandle(u.turn.History, u.turn.Chat))
 	}
 	return nil
 }
@@ -89,7 +89,7 @@ func (n *Node) gather(ctx context.Context, u *upload, a *answer) ([]unpack.Part,
 	keys, turn := u.parts(), u.turn
 	var own []unpack.Part
 	if turn.HistoryParts > 0 {
-		if sealed := n.history.use(turn.History.Handle()); sealed != nil {
+		if sealed := n.history.use(historyHandle(turn.History, turn.Chat)); sealed != nil {
 			own = []unpack.Part{{PartKey: envelope.PartKey{Key: turn.History}, Chunks: [][]byte{sealed}}}
 			keys = keys[turn.HistoryParts:]
 		} else if !n.parts.has(keys[0].ID) {

@@ -2,6 +2,8 @@ package node
 
 import (
 	"container/list"
+	"crypto/sha256"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +21,7 @@ const (
 )
 
 // histories keeps what chats' next turns will repeat. Each is sealed as a part, under a fresh key that the node sends
-// to the phone and does not keep, so it can be read again only when an envelope brings that key back.
+// to the phone and does not keep, so it can be read again only when an envelope brings that key back, with the same chat's secret.
 //
 // A history is safe while its answer runs, and for historyPromise afterwards. From then on, the one that has been idle longest
 // makes room for a new one. If none can, the new one is not kept, and its phone sends the next turn whole.
@@ -39,10 +41,17 @@ func newHistories(c Config) *histories {
 }
 
 type history struct {
-	handle envelope.Handle // of its key
-	sealed []byte          // never changes
-	place  *list.Element   // in idle, or nil
+	handle envelope.Handle
+	sealed []byte        // never changes
+	place  *list.Element // in idle, or nil
 	usedAt time.Time
+}
+
+// historyHandle needs the chat's secret too, which no device stores. The key is in an answer's head, so whoever
+// copies the secret of a named answer has it, and could otherwise have the history put into a question of their own.
+func historyHandle(key, chat envelope.Secret) envelope.Handle {
+	sum := sha256.Sum256(slices.Concat(key[:], chat[:]))
+	return envelope.Handle(sum[:])
 }
 
 func (h *history) cost() int { return cap(h.sealed) + partOverhead }
@@ -56,12 +65,12 @@ func (h *history) largeCost() int {
 
 // keep seals and stores content, and returns its key, or reports false if there is no room. The caller
 // releases the history when the answer has ended.
-func (s *histories) keep(content []byte) (envelope.Secret, bool) {
+func (s *histories) keep(content []byte, chat envelope.Secret) (envelope.Secret, bool) {
 	if len(content) > s.limit {
 		return envelope.Secret{}, false
 	}
 	key, sealed := layout.SealHistory(content)
-	h := &history{handle: key.Handle(), sealed: sealed}
+	h := &history{handle: historyHandle(key, chat), sealed: sealed}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.makeRoom(h) {
