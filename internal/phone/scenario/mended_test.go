@@ -2,14 +2,13 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -46,7 +45,7 @@ func TestABadBundleIsForgottenOnceAGoodOneHasCome(t *testing.T) {
 					ctx, cancel = context.WithTimeout(ctx, c.deadline)
 					defer cancel()
 				}
-				if _, err := p.Ask(ctx, []byte("q")); blindlot.CodeOf(err) != c.want || err != nil && !errors.Is(err, question.ErrNoReply) {
+				if _, err := p.Ask(ctx, []byte("q")); blindlot.CodeOf(err) != c.want || err != nil && !strings.Contains(err.Error(), "no relay replied") {
 					t.Error(err)
 				}
 			})

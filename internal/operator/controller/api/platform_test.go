@@ -90,6 +90,7 @@ func (mockSession) Leave() {}
 
 func (s mockSession) Hear([]byte) error {
 	notice, err := json.Marshal(s.hear())
+	time.Sleep(time.Millisecond) // New orders in no time at all could overtake the same heartbeat to another replica.
 	s.Notify(notice)
 	return err
 }
