@@ -3,6 +3,7 @@ package link_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -22,8 +23,9 @@ func TestAProbeThatIsLostIsSentAgainBeforeTheLinkIsChecked(t *testing.T) {
 	l := connect(t, link.Options{Watcher: w, Sparse: true}, func(c *tls.Conn) {
 		raw, err := sock.Under(c).Conn.(*net.TCPConn).SyscallConn()
 		if err == nil {
-			raw.Control(func(fd uintptr) { // The peer's kernel now drops every packet.
-				err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
+			raw.Control(func(fd uintptr) { // The peer's kernel acknowledges the handshake now, and not among the probes. It then drops every packet.
+				err = errors.Join(unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1),
+					unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}))
 			})
 		}
 		filtered <- err
