@@ -57,9 +57,7 @@ func TestABranchThatCanGetNoQuorumIsGivenUp(t *testing.T) {
 		c.stop(0, 1, 2)
 		c.cosignAside("lost", 0, 2)
 		c.cosignAside("never committed", 2, 7)
-		for i := range 3 {
-			c.addTail(i, 1)
-		}
+		c.addSharedTail()
 		c.acked = append(c.acked, []byte("never committed"))
 
 		// The survey has its quorum only once this one answers, which it does after the leader has chosen the dead branch.

@@ -141,12 +141,37 @@ func (c *cluster) addTail(replica, entries int) {
 	command, err := machine{}.appendCommand(slices.Repeat([][]byte{[]byte("never committed")}, entries), []byte("its state"), false)
 	ok(c.t, err)
 	c.rewrite(replica, func(d *consensus.Disk) {
-		last := consensus.PositionOf(d.Snapshot.GetMetadata())
-		if len(d.Entries) > 0 {
-			last = consensus.PositionOf(d.Entries[len(d.Entries)-1])
-		}
+		last := lastOn(d)
 		d.Entries = append(d.Entries, &pb.Entry{Term: new(last.Term), Index: new(last.Index + 1), Data: command})
 	})
+}
+
+func lastOn(d *consensus.Disk) consensus.Position {
+	if len(d.Entries) == 0 {
+		return consensus.PositionOf(d.Snapshot.GetMetadata())
+	}
+	return consensus.PositionOf(d.Entries[len(d.Entries)-1])
+}
+
+// addSharedTail gives three stopped replicas one more entry. A leader that stopped last may be ahead, so the others
+// first get what they lack: no Raft log has different entries at one index and term.
+func (c *cluster) addSharedTail() {
+	known := map[uint64]*pb.Entry{}
+	for i := range 3 {
+		c.rewrite(i, func(d *consensus.Disk) {
+			for _, e := range d.Entries {
+				known[e.GetIndex()] = e
+			}
+		})
+	}
+	for i := range 3 {
+		c.rewrite(i, func(d *consensus.Disk) {
+			for next := lastOn(d).Index + 1; known[next] != nil; next++ {
+				d.Entries = append(d.Entries, known[next])
+			}
+		})
+		c.addTail(i, 1)
+	}
 }
 
 // loseTwoDisks has replicas 0 and 1 acknowledge entries and lose them. It returns how to give replica 0 its disk back.
