@@ -17,6 +17,8 @@
 //     node's test.
 //   - Its machine or zone goes silent, or its certificate expires: about a second with questions in flight, and a
 //     second more than the time between heartbeats without.
+//   - Its machine goes silent soon after a stall, with no question in flight: up to 10 s more, or until a question
+//     comes, since gateways ration their probes of a slow host.
 //   - Gateways miss it for a moment, while its platform is heard: 2 s more, if its machine has been stalling.
 //   - Over half of the machines go silent at once: two missed heartbeats and 4 s, or 20 s more under a new leader.
 //   - No gateway has reported for 10 s: two missed heartbeats and a second, while most platforms are heard.
