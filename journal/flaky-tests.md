@@ -76,3 +76,22 @@ A commit that had passed CI twice then failed in an incident's test. That was [a
 - That was not all: it then failed 1 run of 32, and 2 of 110 that were cut short after the second platform. There a sound seat went out for two seconds beside the killed one, a second or two after the new trust root.
   The test had just restarted every log replica. A platform can take over 2 s to find the new leader, and a new root takes out the seat of one that is silent, as the manual says. The test now waits until every platform is heard. The short form then passed 140 runs, two at once on each pair of cores, and in ten of them that wait met a silent platform.
   An independent reading, by a model, found the test wrong and the new form as strict. It also found the same race after the second new root, where the test restarts the log again. The test now first waits out the 30 s in which that rule holds. [The simulated fleet](whole-fleet-simulation.md#a-new-root-beside-a-change-of-leader) plays a new root beside a change of leader.
+
+## A census
+
+A commit that had passed CI failed it on another machine, in a test on a simulated clock that [loses a question one run in twelve](bugs/held-question-given-up.md). Two whole runs had said little: they would both pass five times in six.
+So we repeated every unit test by itself, in a process of its own, with 2, 4 or 8 threads, on a machine that had other work. One pass of the 2,703 tests takes 2,900 s of CPU without the race detector, and 224 of them take five sixths of that.
+Each test therefore got runs in inverse proportion to the root of its cost, up to 300, which leaves the least chance of failure unseen for the CPU spent.
+
+| Test | Failed | Cause | After |
+|---|---|---|---|
+| `world.TestABurstThatFillsTheNodesIsWaitedOut` | 39 of 480 | The product's | 0 of 900 |
+| `scenario.TestABadBundleIsForgottenOnceAGoodOneHasCome` | **31 of 120** | It asked for the inner error `ErrNoReply`. When the deadline ends the request first, the cause is a timeout, with the same code and words. It now asks for those | 0 of 100 |
+| `log.TestABranchThatCanGetNoQuorumIsGivenUp` | 11 of 200 | It put one entry after each replica's last. A leader that was one ahead then had another entry than its followers at one index and term, which Raft cannot write, and they applied the tail twice. The logs are now levelled first | 0 of 240 |
+| `api.TestEveryReplicaHearsEachHeartbeatAndAnElectionChangesNothing` | 15 of 400 | The mock leader answered in no time, so the next heartbeat rightly replaced one that another replica had yet to be sent. The mock now takes 1 ms | 0 of 600 |
+| `link.TestAProbeThatIsLostIsSentAgainBeforeTheLinkIsChecked` | 12 of 800 | By our reading, the peer's delayed acknowledgement of the handshake came among the probes. It is now sent at once | 0 of 800 |
+| `disk.TestPowerLossKeepsOnlySyncedWrites` | 3 of 81 | By our reading, another program's new mount namespace kept a copy of the mount, so the dead file system was mounted again. The tests now have a namespace of their own | |
+| `transport.TestOverloadIsAStandardRefusal` | 4 of 4,800 | The refusal was right, but was not the pushed one. Not traced | Unchanged |
+| Two tests of `mobile`, in real time | Once each | At the lowest priority they took 26 and 72 s, where they need under one, and met limits of 10 and 60 s. Not traced further | Unchanged |
+
+Together the first five would have failed two runs of CI in five.
