@@ -277,7 +277,7 @@ func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 			spawn(t, command(context.Background(), append([]string{"up", "--dir", f.dir}, args...)...), f.Path("up.txt"))
 			eventually(t, func() error {
 				said, _ := os.ReadFile(f.Path("up.txt"))
-				return unless(strings.Contains(string(said), "too old for this platform: roll out a node of release 3c689641 or later"), "it says %s", said)
+				return unless(strings.Contains(string(said), "too old for this platform: roll out a node of v0.6 or later"), "it says %s", said)
 			})
 		})
 	}

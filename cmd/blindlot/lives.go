@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	registerOperator("ledger finish-upgrade", "", "", "Have the ledger stop trusting its disks now, after which no server can go back to 3c689641",
+	registerOperator("ledger finish-upgrade", "", "", "Have the ledger stop trusting its disks now, after which no server can go back to v0.6",
 		func(*flag.FlagSet) operatorFunc {
 			return func(ctx context.Context, op *api.Operator, _ []string) error { return finishUpgrade(ctx, op) }
 		})

@@ -28,7 +28,7 @@ const (
 	peerTimeout = 3 * time.Second
 )
 
-var errOldPeer = problem.New(problem.Malformed, "the calling issuer is older than release 3c689641: upgrade it to that release first")
+var errOldPeer = problem.New(problem.Malformed, "the calling issuer is older than v0.6: upgrade it to v0.6 first")
 
 // A tallyQuery asks a peer for up to Want tokens of an account's credit, or else what it has signed, and of a Request.
 type tallyQuery struct {

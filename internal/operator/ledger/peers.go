@@ -46,7 +46,7 @@ func (s *server) servePeer(call *http.Request, body []byte, header http.Header) 
 		return nil, err
 	}
 	if !query.Has(replacementKey) {
-		return nil, problem.New(problem.Forbidden, "%s is too old for %s: upgrade it to release 3c689641 first", caller.Name, s.cfg.Name)
+		return nil, problem.New(problem.Forbidden, "%s is too old for %s: upgrade it to v0.6 first", caller.Name, s.cfg.Name)
 	}
 	for key, field := range map[string]*uint32{replacementKey: &req.Machine.Replacement, numberKey: &req.Number, lifeKey: &req.Life} {
 		n, err := strconv.ParseUint(cmp.Or(query.Get(key), "0"), 10, 32)

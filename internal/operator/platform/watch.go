@@ -29,7 +29,7 @@ const (
 )
 
 // errTooOld refuses a node from before release 3c689641, which would not share the seat's address with a former node.
-var errTooOld = errors.New("its release is too old for this platform: roll out a node of release 3c689641 or later")
+var errTooOld = errors.New("its release is too old for this platform: roll out a node of v0.6 or later")
 
 // refuse has the node's watch end it. The first reason counts.
 func (n *node) refuse(reason error) {

@@ -78,7 +78,7 @@ func (m Message) Marshal() (b []byte) {
 	return b
 }
 
-var errTooShort = errors.New("the message is too short: upgrade its sender to release 3c689641 first")
+var errTooShort = errors.New("the message is too short: upgrade its sender to v0.6 first")
 
 // ParseMessage is the inverse of Marshal.
 func ParseMessage(b []byte) (Message, error) {
