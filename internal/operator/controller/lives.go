@@ -119,7 +119,7 @@ func (p Policy) shardsOf(m *manifest.Manifest) []uint16 {
 // listShards gives the record of lives each new shard, before any epoch is mapped to it, and ends an upgrade whose time has come.
 func (l *leader) listShards(m *manifest.Manifest) {
 	if l.upgrade.isDue() {
-		l.requireLives(m)
+		_ = l.requireLives(m) // the next step tries again
 	}
 	if record := lives.In(m); record.Required {
 		for _, shard := range l.knownShards(m) {

@@ -366,3 +366,28 @@ func TestLifeOneBeginsAnHourAfterTheLastUpgradeOrOnOrder(t *testing.T) {
 		}
 	})
 }
+
+// Replicas that are still starting have no seals to apply with, as just after a cold upgrade.
+func TestAnUpgradeDoesNotEndWhileAShardLacksVoters(t *testing.T) {
+	upgraded := map[string]bool{"gateway": true}
+	synctest.Test(t, func(t *testing.T) {
+		u, request := newUpgrading(t), httptest.NewRequestWithContext(t.Context(), "POST", "/", nil)
+		u.run(t, 5*time.Second, upgraded)
+		u.shard.down = true
+		u.run(t, 5*time.Second, upgraded)
+		u.upgrade.mu.Lock()
+		u.upgrade.since = u.upgrade.since.Add(-upgradeSettles)
+		u.upgrade.mu.Unlock()
+		if life := u.run(t, 5*time.Second, upgraded); life.Origin != lives.Trusting || !u.upgrade.isDue() {
+			t.Fatalf("after the hour: %+v", life)
+		}
+		if _, err := u.foundLives(request, struct{}{}); !errors.Is(err, problem.Unavailable) {
+			t.Fatalf("on order: %v", err)
+		}
+		u.wantStored(t, storedVersion)
+		u.shard.down = false
+		if life := u.run(t, 10*time.Second, upgraded); life.Origin != lives.Sealed || !life.Has(1) {
+			t.Fatalf("once the shard votes: %+v", life)
+		}
+	})
+}

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -167,22 +168,28 @@ func (l *leader) foundLives(r *http.Request, _ struct{}) (silent []string, _ err
 			return nil, problem.New(problem.Conflict, "upgrade these first, since they run an earlier release: %s", strings.Join(earlier, ", "))
 		}
 	}
-	return silent, l.order(r, nil, func(d *draft) error {
-		l.requireLives(d.manifest)
-		return nil
-	})
+	return silent, l.order(r, nil, func(d *draft) error { return l.requireLives(d.manifest) })
 }
 
 // requireLives has every shard that is in life 0 seal it, and keeps any later shard out of life 0.
-func (l *leader) requireLives(m *manifest.Manifest) {
-	record := lives.In(m)
-	for _, shard := range l.knownShards(m) {
-		if life := record.Of(m, shard); life.TrustsDisks() {
-			life.Origin = lives.Ending
-			record.Put(life)
+// Only a voter can seal, and a shard breaks if most of it applies with no seal. So nothing changes while a shard with open epochs lacks a quorum of voters.
+func (l *leader) requireLives(m *manifest.Manifest) error {
+	record, shards := lives.In(m), l.knownShards(m)
+	l.shards.mu.Lock()
+	defer l.shards.mu.Unlock()
+	for _, shard := range shards {
+		life := record.Of(m, shard)
+		if life.Origin != lives.Trusting {
+			continue
 		}
+		if uses(homes.Epochs(m), shard) && !l.shards.shard(shard).Votes(time.Now(), life) {
+			return problem.New(problem.Unavailable, "ledger shard %d would lose its tokens: most of its replicas must first run this release and be ready", shard)
+		}
+		life.Origin = lives.Ending
+		record.Put(life)
 	}
 	record.Required, record.Floor = true, max(record.Floor, 1)
 	lives.Set(m, record)
 	m.SetExtension(extensionReplacements, nil)
+	return nil
 }
