@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -71,6 +72,9 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 			if c.hasHistory {
 				var h history
 				ok(t, json.Unmarshal(must(os.ReadFile(s.file("history.json"))), &h))
+				if len(h.Spent) != c.spends || len(h.Unspent) != c.spends || h.Bought != storedQuota {
+					t.Fatalf("the history has %d spent, %d unspent and %d bought tokens", len(h.Spent), len(h.Unspent), h.Bought)
+				}
 				s.checkController(h, o.Fleet)
 				s.checkTokens(h)
 				s.checkChats(h)
@@ -79,9 +83,9 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 			if r := s.askOnce("Is this still serious?"); r.LiveSeats != 3 || !s.root().Development() {
 				t.Errorf("got %+v, under a trust root with %s", r, s.root().Extensions)
 			}
-			// The fleet was at its floor, and then under it. The monitor may say so, and nothing worse.
+			// The fleet has rolled back, and been under its floor. The monitor may say so, but must read its state and accept every entry.
 			audit, err := s.try("monitor", "--config", s.Device(), "--state", s.file("monitor"), "--once")
-			if err != nil && !strings.Contains(err.Error(), "alerts in force") || strings.Contains(audit, "ALERT fork") {
+			if err != nil && !strings.Contains(err.Error(), "alerts in force") || refusesStored.MatchString(audit) {
 				t.Errorf("the monitor: %v: %s", err, audit)
 			}
 			v1 := &outsider{t: t, http: s.public()}
@@ -93,6 +97,8 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 		})
 	}
 }
+
+var refusesStored = regexp.MustCompile(`is damaged|ALERT (fork|bad-entry|trust-root|unapproved-release)`)
 
 // A stored is a fixture's deployment, which today's programs run.
 type stored struct {
