@@ -1,12 +1,3 @@
-// Package drill plays a workload against a deployment of real processes, and judges what happened.
-//
-// A run has one or more hosts. Each runs some of the deployment's machines, applies the faults
-// that fall on them, and samples their CPU. It also starts its shares of the load, each a process
-// of its own. The first host keeps the time and acts as the operator. Every process follows the
-// same Layout, and none gives another an order: they only read facts from one another, such as the
-// start time and the nodes' notes. Each leaves a summary, and the summaries add up to the report.
-//
-// Faults and misbehaving parties live below this package, never in the product's binaries.
 package drill
 
 import (

@@ -1,6 +1,10 @@
 // Package control measures the least wait that a run's hosts allow. It sends messages over a
 // question's hops, through bare forwarders with no TLS and no cryptography, and with one synced
 // write at two of three replicas. Whatever tail it shows is the machines' and not the product's.
+//
+// Each host of real clients sends up to 50 messages a second. In the report, one_trip is a prepared question's path: relay,
+// gateway, replicas and node. two_trips first goes to a gateway and back, as for a bundle. Neither has a phone's link, and
+// the drill's faults pass them by. On one machine all the hops are in one process, with no zone delay.
 package control
 
 import (

@@ -1,10 +1,3 @@
-// Package load plays one share of a workload's phones against a deployment, and records what they
-// sent and got back.
-//
-// Each phone is the real client with state of its own, made when it first asks. The package supplies
-// its storage, clock and sockets, and watches it, but changes nothing that it does. Arrivals are open
-// loop: a question is asked at its scheduled time, whatever became of the ones before. Only a
-// generator that is itself out of CPU, memory or files sheds arrivals, and it records each as an error.
 package load
 
 import (

@@ -28,7 +28,7 @@ const Version = 1
 // punctual is the lateness beyond which the latency rows measure the generator too.
 const punctual Value = 2
 
-// A Report is the verdict on one run. docs/drill.md explains each field.
+// A Report is the verdict on one run. The package comment explains its fields.
 type Report struct {
 	Version  int       `json:"version"`
 	Workload string    `json:"workload"`

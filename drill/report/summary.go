@@ -1,8 +1,3 @@
-// Package report turns a drill's histories into its verdict: every metric and pass row, as JSON,
-// as a page of plots, and as one screen of text.
-//
-// Each history is first reduced, where it was recorded, to a Summary of some hundred kilobytes.
-// Summaries add up exactly, so a run that was split over many machines loses nothing but detail.
 package report
 
 import (

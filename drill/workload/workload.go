@@ -1,7 +1,3 @@
-// Package workload reads the drill's workload files, which say what phones do, what goes wrong
-// and what must hold, and makes every random choice that a file's seed governs.
-//
-// The format is described in docs/drill.md. The package does no I/O beyond reading the file.
 package workload
 
 import (
