@@ -50,16 +50,12 @@ func (w *bed) askWhen(length time.Duration, may func() bool) (calls []*call) {
 func TestAGatewayBehindALongQueueBlamesNoSeatAndAddsNoPackets(t *testing.T) {
 	new(bed).play(t, world.Config{Seats: 40, Node: `{"slots": 100}`}, func(w *bed) {
 		w.engine = repeats(15)
-		// A datagram may hold a pair, or chunks of several answers, so the chunks in it are counted.
-		const chunkSize = 287
 		var packets, inDatagrams atomic.Int64
 		w.Net.Watch(func(p simnet.Packet) {
 			if p.From == w.gateway.Name || p.To == w.gateway.Name {
 				packets.Add(1)
 			}
-			if p.Datagram {
-				inDatagrams.Add(int64(p.Size / chunkSize))
-			}
+			inDatagrams.Add(chunksIn(p))
 		})
 		time.Sleep(8 * time.Second) // The gateway times the way to each node.
 		calls := w.askSteadily(2 * time.Second)
@@ -234,4 +230,13 @@ func TestKnownIssueARouteOfOver600msIsTakenForAQueue(t *testing.T) {
 		overloaded := func(c *call) bool { return errors.Is(c.refusal(), problem.Overloaded) }
 		known.Issue(w.t, slices.ContainsFunc(w.askSteadily(6*time.Second), overloaded), "an idle gateway said that it is overloaded")
 	})
+}
+
+// chunksIn counts a datagram's chunks. It may hold a pair, or chunks of several answers.
+func chunksIn(p simnet.Packet) int64 {
+	const chunkSize = 287
+	if !p.Datagram {
+		return 0
+	}
+	return int64(p.Size / chunkSize)
 }

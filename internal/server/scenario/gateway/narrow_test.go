@@ -16,18 +16,23 @@ import (
 func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) {
 	for name, c := range map[string]struct {
 		node          string
-		leastAnswered int // in 100
+		leastAnswered int   // in 100
+		leastChunks   int64 // in the mean datagram. Answers share datagrams, so it is about 2.5 with pairs, and 1.7 without.
 	}{
-		"with pairs":      {`{"slots": 100}`, 66},
-		"on credit alone": {`{"slots": 100, "pace": "151ms"}`, 50}, // No node sends such a pace in pairs.
+		"with pairs":      {`{"slots": 100}`, 66, 2},
+		"on credit alone": {`{"slots": 100, "pace": "151ms"}`, 50, 1}, // No node sends such a pace in pairs.
 	} {
 		t.Run(name, func(t *testing.T) {
 			new(bed).play(t, world.Config{Seats: 40, Node: c.node}, func(w *bed) {
 				w.engine = repeats(40)
-				var packets atomic.Int64
+				var packets, datagrams, chunks atomic.Int64
 				w.Net.Watch(func(p simnet.Packet) {
 					if p.From == w.gateway.Name || p.To == w.gateway.Name {
 						packets.Add(1)
+					}
+					if n := chunksIn(p); n > 0 {
+						datagrams.Add(1)
+						chunks.Add(n)
 					}
 				})
 				time.Sleep(8 * time.Second) // The gateway times the way to each node.
@@ -40,9 +45,15 @@ func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) 
 				const looks, between = 40, 200 * time.Millisecond
 				var calls []*call
 				var lags []float64
+				datagrams.Store(0)
+				chunks.Store(0)
 				for range looks {
 					calls = append(calls, w.askWhen(between, w.relay.hasCredit)...)
 					lags = append(lags, w.gateway.Gauge("blindlot_gateway_lag_seconds"))
+				}
+				share := w.gateway.Gauge("blindlot_gateway_paired_ratio")
+				if n, in := chunks.Load(), datagrams.Load(); share == 0 || in == 0 || n < c.leastChunks*in {
+					t.Errorf("the gateway asked for a share of %v in pairs, and %d chunks came in %d datagrams", share, n, in)
 				}
 				time.Sleep(6 * time.Second)
 				asked, sent := int(looks*between/askGap), len(calls)
