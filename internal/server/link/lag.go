@@ -47,8 +47,8 @@ func (m *lagMeter) allowances() (ended, open time.Duration) {
 	return min(lagMargin*lag, maxAllowance), min(lagMargin*max(lag, m.waited), maxAllowance)
 }
 
-// tick advances the survey. It starts one if a probe is late, or the last survey was.
-func (m *lagMeter) tick(b *Batch, links map[*Link]*silence, tick time.Duration, probeLate bool) {
+// tick advances the survey. It starts one if it is asked to, or the last survey was late.
+func (m *lagMeter) tick(b *Batch, links map[*Link]*silence, tick time.Duration, asked bool) {
 	if len(m.pinged) > 0 {
 		switch answers, left := m.count(links, m.age+tick); {
 		case 5*left < promptFifths*len(m.pinged), // The peers are gone, or the watcher is cut off.
@@ -62,7 +62,7 @@ func (m *lagMeter) tick(b *Batch, links map[*Link]*silence, tick time.Duration, 
 	if m.peak = max(m.peak-m.peak/(memory/tick), min(m.lag(), maxAllowance/lagMargin)); m.peak < tick/2 {
 		m.peak = 0
 	}
-	if len(m.pinged) == 0 && (m.last > 0 || probeLate && m.age >= surveyRest) {
+	if len(m.pinged) == 0 && (m.last > 0 || asked && m.age >= surveyRest) {
 		m.survey(b, links)
 	}
 }

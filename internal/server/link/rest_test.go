@@ -98,6 +98,29 @@ func TestARollCallDoesNotPutOffTheOneThatFindsEveryLinkDead(t *testing.T) {
 	}
 }
 
+// A sudden queue holds up the ledger's votes and every link at once, and lets some datagrams through.
+func TestARollCallOfAllLinksGivesUpNoPeerBehindAQueue(t *testing.T) {
+	const tick = 50 * time.Millisecond
+	var troubled bool
+	w, links := unconnected(t, Patience{
+		Tick: tick, Asked: 3 * tick, Idle: time.Hour, Abandon: 4 * tick, Dead: time.Hour, RollCall: time.Hour,
+		Troubled: func() bool { return troubled },
+	}, 20)
+	w.checkRoute = func(*Link) {}
+	for i := range 20 {
+		troubled = i >= 4
+		for _, l := range links {
+			l.HeardBeside()
+		}
+		w.tick(0)
+	}
+	for i, l := range links {
+		if l.echo.pings == 0 || l.Silent() {
+			t.Fatalf("link %d had %d pings, and silent is %v", i, l.echo.pings, l.Silent())
+		}
+	}
+}
+
 // rollCallOf plays a roll call of 2,000 idle links, of which so many in three are dead, and of whose pongs so many pass in a tick.
 func rollCallOf(t *testing.T, deadInThree, perTick int) (longestQueue, ticks, cutOffAt int) {
 	const tick = 50 * time.Millisecond

@@ -140,14 +140,15 @@ func (w *Watcher) tick(late time.Duration) {
 		w.deaf, w.roll.calledDeaf = 0, false
 	}
 	w.cutOff.Store(2*r.overdue > len(w.links)-int(w.discounted.Load()) || 2*r.panelOverdue > panelSize)
-	if p.RollCall > 0 {
-		w.meter.tick(&r.batch, w.links, p.Tick, r.sampledLate > 0)
-		w.lag.Store(int64(w.meter.lag()))
-	}
 	probesLate := p.RollCall > 0 && r.sampledLate > 0 && lateShare*r.sampledLate >= r.sampled
 	// If no link at all is heard, a firewall may have dropped the idle ones too, and each would be found only when it is needed.
 	allLost := r.stuck && w.deaf >= sock.StuckAfter || troubled && !w.troubled && w.deaf >= p.Asked
 	w.troubled = troubled
+	if p.RollCall > 0 {
+		// A sudden queue looks like that too. The roll call's probes are no sample, so none would show it before the links were given up.
+		w.meter.tick(&r.batch, w.links, p.Tick, r.sampledLate > 0 || allLost)
+		w.lag.Store(int64(w.meter.lag()))
+	}
 	w.callRoll(&r, probesLate, allLost)
 }
 
