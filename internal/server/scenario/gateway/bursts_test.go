@@ -18,9 +18,7 @@ func TestAnswersInPairsOutliveTheLossOfAllOfATicksDatagrams(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		w.askSteadily(time.Second) // The nodes' probes are confirmed.
 		time.Sleep(5 * time.Second)
-		w.Net.LimitPackets(w.gateway.Name, 300)
-		w.askSteadily(time.Second)
-		w.Net.LimitPackets(w.gateway.Name, 1e6)
+		w.queueUntilPaired(t)
 		time.Sleep(6 * time.Second)
 		if share := w.gateway.Gauge("blindlot_gateway_paired_ratio"); share < 0.5 {
 			t.Fatalf("the gateway asks for a share of %v in pairs", share)

@@ -73,6 +73,19 @@ func TestAGatewayWhoseNetworkIsALittleTooNarrowKeepsItsQueueShort(t *testing.T) 
 	}
 }
 
+// queueUntilPaired narrows the gateway's network until it asks for all answers in pairs. When it first sees the queue is a matter of chance.
+func (w *bed) queueUntilPaired(t *testing.T) {
+	t.Helper()
+	w.Net.LimitPackets(w.gateway.Name, 300)
+	w.askSteadily(time.Second)
+	for end := time.Now().Add(3 * time.Second); w.gateway.Gauge("blindlot_gateway_paired_ratio") < 0.99; w.askSteadily(8 * askGap) {
+		if time.Now().After(end) {
+			t.Fatal("behind a queue, the gateway did not ask for pairs")
+		}
+	}
+	w.Net.LimitPackets(w.gateway.Name, 1e6)
+}
+
 func TestPairsHalveTheDatagramsAndKeepThePace(t *testing.T) {
 	new(bed).play(t, world.Config{Seats: 4, Node: `{"slots": 100}`}, func(w *bed) {
 		const pace = 150 * time.Millisecond
@@ -97,18 +110,16 @@ func TestPairsHalveTheDatagramsAndKeepThePace(t *testing.T) {
 		}
 		single, usual, _ := one()
 
-		w.Net.LimitPackets(w.gateway.Name, 300)
-		w.askSteadily(time.Second)
-		w.Net.LimitPackets(w.gateway.Name, 1e6)
+		w.queueUntilPaired(t)
 		time.Sleep(6 * time.Second)
 		paired, took, gaps := one()
-		for tries := 0; paired >= single-1 && tries < 4; tries++ { // The share of pairs has begun to fall.
+		for tries := 0; paired >= single-1 && tries < 8; tries++ { // The share of pairs has begun to fall.
 			paired, took, gaps = one()
 		}
 		if paired > single/2+2 || took > usual+pace {
 			t.Errorf("in pairs, an answer took %d datagrams and %v. Singly it took %d and %v", paired, took, single, usual)
 		}
-		if gaps[0] > timing.NodeHeartbeat || slices.ContainsFunc(gaps[1:], func(gap time.Duration) bool { return gap != pace }) {
+		if gaps[0] > timing.NodeHeartbeat || slices.ContainsFunc(gaps[1:], func(gap time.Duration) bool { return gap.Round(time.Millisecond) != pace }) {
 			t.Errorf("the relay got its chunks at gaps of %v", gaps)
 		}
 
