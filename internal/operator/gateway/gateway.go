@@ -176,12 +176,12 @@ const behindAfter = 3 * time.Second
 // announce ends a tick, and tells the relays of any change in the gateway's state.
 func (g *gateway) announce(r admit.Reading) {
 	queue, load, open := max(g.networkLoad(), g.relayLoad()), r.Load(), g.underWay.Load()
-	// Others may be using the processors that the gateway seems to have left. That costs pairs at once, and questions only if a queue follows.
+	// Others may be using the processors that the gateway seems to have left. That costs pairs, and questions only if a queue follows.
 	var turn float64
 	if open >= leastWindow {
 		turn = float64(r.Turn) / float64(fullQueue)
 	}
-	g.pairs.step(max(queue, turn), r.Busy, open)
+	g.pairs.step(queue, turn, r.Busy, open)
 	g.seats.upkeep.step(g.pairs.value() > 0, open)
 	g.limits.divide(g.window.step(queue, open))
 	if queue >= 1 { // The limits hold a shorter one, and each change of the load costs a packet on every link.

@@ -18,6 +18,8 @@ import (
 const (
 	// Pairs are asked for from a queue of pairsQueue, as a share of fullQueue, or once pairsBusy of the processors are at work.
 	pairsQueue, pairsBusy = 0.4, 0.8
+	// As long a wait for a turn of the process counts once lateTurns in a row have had it. Fewer are one pause of a sound gateway.
+	lateTurns = 4
 	// The share of answers in pairs then rises to all within pairsRise. It falls to none over pairsFall, so that
 	// a queue which only pairs have cured comes back slowly.
 	pairsRise, pairsFall = 200 * time.Millisecond, time.Minute
@@ -29,16 +31,22 @@ const (
 // A pairShare is the share of new answers that nodes are asked to send in pairs.
 type pairShare struct {
 	left atomic.Int64 // the time in which it would fall to none
-	near float64      // open requests; only step uses it
+
+	// Only step uses these.
+	near float64 // open requests
+	late int     // turns in a row
 }
 
 // step ends a tick.
-func (p *pairShare) step(queue, busy float64, open int64) {
+func (p *pairShare) step(queue, turn, busy float64, open int64) {
 	if p.near *= 1 + forget; p.left.Load() == 0 {
 		p.near = max(nearShare*float64(open), leastWindow)
 	}
+	if p.late++; turn < pairsQueue {
+		p.late = 0
+	}
 	change := -admit.Tick
-	if queue >= pairsQueue || busy >= pairsBusy || p.left.Load() > 0 && float64(open) > p.near {
+	if queue >= pairsQueue || p.late >= lateTurns || busy >= pairsBusy || p.left.Load() > 0 && float64(open) > p.near {
 		change = admit.Tick * (pairsFall / pairsRise)
 	}
 	p.left.Store(int64(min(max(time.Duration(p.left.Load())+change, 0), pairsFall)))

@@ -25,10 +25,28 @@ func TestPairsFollowAQueueAndTheLoadAtWhichItCame(t *testing.T) {
 		{"with busy processors", pairsRise, 0, pairsBusy, 0, 1},
 	} {
 		for range c.length / admit.Tick {
-			p.step(c.queue, c.busy, c.open)
+			p.step(c.queue, 0, c.busy, c.open)
 		}
 		if p.value() != c.want {
 			t.Errorf("%s, the share is %v, want %v", c.what, p.value(), c.want)
 		}
+	}
+}
+
+// Pairs delay every answer's middle, and at a steady load they stay for minutes.
+func TestOnlyALastingWaitForATurnBringsPairs(t *testing.T) {
+	var p pairShare
+	for range 60 {
+		for _, turn := range []float64{0, 5, 1, 1} {
+			if p.step(0, turn, 0.3, 1000); p.value() > 0 {
+				t.Fatalf("after a short pause, the share is %v", p.value())
+			}
+		}
+	}
+	for range 2 * pairsRise / admit.Tick {
+		p.step(0, pairsQueue, 0.3, 1000)
+	}
+	if p.value() != 1 {
+		t.Errorf("after a lasting wait, the share is %v", p.value())
 	}
 }
