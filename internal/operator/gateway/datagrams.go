@@ -22,7 +22,7 @@ const (
 	probeCost    = maxFromOne / 4
 )
 
-// datagrams is the gateway's end of docs/protocol/datagrams.md. It has one port for all nodes and loops.
+// datagrams is the gateway's end of package datagram. It has one port for all nodes and loops.
 type datagrams struct {
 	socket            *polled.Socket
 	received, resends prometheus.Counter

@@ -1,15 +1,3 @@
-// Package gateway opens the outer layer of a phone's request, serves seats'
-// bundles, spends tokens and forwards each question to the seat that it names.
-//
-// A gateway sees neither who asks nor what: only the seat, the token and padded
-// sizes. It follows RFC 9458 and chunked Oblivious HTTP, and so takes requests
-// from any relay. No question reaches a node before the ledger has accepted its
-// token, and whatever the gateway can tell will fail is refused before the spend.
-// A resume, and a part that nobody can open yet, pass without a token while the node keeps up with them.
-// All that it stores is a cache.
-//
-// Each request belongs to one of the loops (loop.go). It is opened (upload.go), judged (judge.go) and then becomes a question,
-// a resume or a part. Only its outbox writes to the relay, at the ticks that the loop's queue keeps.
 package gateway
 
 import (

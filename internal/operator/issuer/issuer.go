@@ -1,12 +1,3 @@
-// Package issuer gives accounts their Privacy Pass tokens (RFC 9578, type 2, singly
-// or in generic batches).
-//
-// An issuer sees who asks for tokens, when and how many. It signs blindly, so it
-// cannot recognise a token that is spent. It signs only for a valid JWT and under a
-// logged key, and all issuers together sign no token that the ledger has not charged to
-// a day of the account's quota, and only a few under each coming key.
-// It stores its keys, the identity provider's, the barred accounts, and what accounts have paid for and not had: whole slots
-// as it runs, and the rest at a planned stop. The quota lives in the ledger.
 package issuer
 
 import (

@@ -1,13 +1,3 @@
-// Package ledger says yes to a token at most once.
-//
-// A shard is three or five replicas with no leader. A Client asks a majority of them, and the others if that is slow or decides nothing.
-// Each says yes to a digest once, and a majority's yeses accept the spend. A replica sees keyed digests and which
-// gateway or issuer sent them: never a token, an account or a question.
-//
-// No token is accepted twice, whatever crashes, pauses or is cut off, and whatever disks come back. A replica earns its
-// vote from peers that still vote, or from the log, and never from its disk. If a majority loses its memory together,
-// the shard's open tokens are lost. docs/protocol/ledger.md is the specification. The rules are in package core and
-// the disk in package journal. This package is the network and the clock around them.
 package ledger
 
 import (

@@ -1,14 +1,3 @@
-// Package log is one of the three or five replicas of the public, append-only log.
-//
-// It sees nothing of users or questions. Raft orders its entries, and the
-// leader signs a checkpoint only over entries that a majority holds on disk. A
-// checkpoint is published once a quorum of witnesses has cosigned it, through
-// Raft too, so a replica that serves one has its tiles. An acknowledged entry
-// survives any crashes. If the disks that held it are lost, it is reclaimed
-// from the witnesses, who were given it before they cosigned.
-//
-// It follows c2sp.org/tlog-checkpoint, tlog-tiles and tlog-cosignature, and is
-// a client of c2sp.org/tlog-witness.
 package log
 
 import (

@@ -1,12 +1,3 @@
-// Package datagram carries an answer's paced chunks from a node to a gateway over UDP, beside their link.
-// docs/protocol/datagrams.md is its specification.
-//
-// A datagram needs no acknowledgement and wakes nobody, since the gateway reads its socket only at its own tick.
-// Each piece of a response says where it belongs and when the next is due. The gateway puts the pieces
-// in order, and asks over the link for any that is missing. So a lost datagram costs time, and never a byte.
-//
-// The package does no I/O and reads no clock. A time is a duration since any instant that the caller keeps fixed.
-// No type here is safe for concurrent use.
 package datagram
 
 import (

@@ -1,13 +1,3 @@
-// Package link carries many exchanges between two servers over one mutual-TLS
-// connection. docs/protocol/links.md gives its frames.
-//
-// It is built for forwarding. Data is delivered on the goroutine that read it,
-// sending never blocks, and a Batch turns all that one read produced into one
-// write for each connection. So a chunk crosses a server with no hand-off
-// between goroutines and no allocation.
-//
-// Memory is bounded by flow control on each stream and on the link as a whole, and a Watcher notices a
-// peer that has gone silent.
 package link
 
 import (

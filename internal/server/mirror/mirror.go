@@ -1,9 +1,3 @@
-// Package mirror is how a server follows the log. A mirror verifies each new
-// checkpoint against the trust root, never goes back, and keeps the log's recent
-// hashes, so that it can answer any number of phones without asking the log
-// anything. Its memory does not grow with the log, nor does its disk, except at a relay.
-//
-// It sees only public data, and the tree size that a phone asks from.
 package mirror
 
 import (

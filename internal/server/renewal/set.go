@@ -1,8 +1,3 @@
-// Package renewal takes renewed certificates from the operator's desk to every server, through the log's replicas.
-//
-// A renewal certifies the key that the machine already has, so it is public, and the authority that signs it
-// stays offline. The desk gives all renewals to each replica's Depot, and the depots copy from one another.
-// Each server asks a depot for its own, and trusts none: it checks that its authority signed what it gets.
 package renewal
 
 import (

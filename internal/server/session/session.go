@@ -1,8 +1,3 @@
-// Package session lets one server keep connections to tens of thousands of others. A session carries short HTTP
-// calls and one-way notices over mutual TLS. docs/protocol/log.md gives its frames.
-//
-// An idle session holds one goroutine on the smallest stack and no buffer of its own, which is about a fifth of the memory of an HTTP/2
-// connection. A message is held whole, and sending never waits for the peer. journal/sessions.md has the measurements.
 package session
 
 import (

@@ -45,7 +45,7 @@ func newExchange(t *tap, l *caller, from *Server, s link.Stream) *Exchange {
 // Whole is the length that makes Request wait for all of it.
 const Whole = math.MaxInt
 
-// Request waits for the request's first n bytes, or its end, and returns all that has come. docs/protocol/links.md has its form.
+// Request waits for the request's first n bytes, or its end, and returns all that has come. Package nodestate gives its form.
 func (e *Exchange) Request(n int) (start []byte, whole bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

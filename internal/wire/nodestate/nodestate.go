@@ -1,5 +1,3 @@
-// Package nodestate is what a node tells gateways about itself, and what they put in front of
-// each message that they pass it.
 package nodestate
 
 import (

@@ -1,5 +1,3 @@
-// Package account checks the JWTs (RFC 7519) by which an app's identity provider
-// vouches for its accounts, against the provider's JWKS.
 package account
 
 import (

@@ -1,6 +1,3 @@
-// Package journal is a ledger replica's disk: a series of segment files that hold
-// checksummed commits. A segment is filled with zeros ahead of use, so a commit
-// is one overwrite and one data sync. Each process starts a new segment.
 package journal
 
 import (

@@ -1,25 +1,3 @@
-// Package consensus orders the log's commands among three or five replicas. It is
-// etcd Raft, made safe for a replica that returns with an old or empty disk.
-//
-// It has no I/O and no clock. After each call of Tick, Step, Propose, Compact,
-// Refound, Discard or Resign, the caller must carry out every Output that Next returns.
-//
-// Raft assumes that a disk never forgets. A replica cannot tell whether its
-// disk did, so at every start it picks a new run ID and:
-//
-//  1. has a quorum of peers accept that ID, after which they ignore its earlier
-//     runs and forget what those acknowledged. That is both of two, or three of four;
-//  2. learns those peers' term and last entry;
-//  3. votes only in higher terms, and only for logs at least that current,
-//     its own included.
-//
-// Of five replicas, the peer that was not asked may lead, and still count an
-// earlier run. So each vote and acknowledgement names the runs that its sender
-// has accepted, and counts only together with those very runs.
-//
-// No committed entry is lost as long as no second disk is damaged before the
-// first replica has caught up. A disk from before a restore counts as empty: see Era. If most disks
-// are lost, the log goes on from those that are left, and a lost one that turns up cannot harm it: see loss.go.
 package consensus
 
 import (

@@ -1,5 +1,3 @@
-// Package memo reads and writes the extensions in which the operator keeps records for its own servers and for monitors:
-// its orders, retired seats, and a controller that cannot hear the fleet. They permit nothing, and phones skip them.
 package memo
 
 import (
