@@ -134,7 +134,7 @@ A relay holds no answer, so a phone that it drops resumes through another.
 
 | Table | Bound | When it is full |
 |---|---|---|
-| QUIC connections | 65,536 for each core | [The address that holds most gives way](../docs/protocol/quic.md#a-full-relay), or the new one is refused |
+| QUIC connections | 65,536 for each core | [The address that holds most gives way](../internal/relay/quic/doc.go), or the new one is refused |
 | QUIC handshakes | 4,096 for each core | The same |
 | Bytes that QUIC holds unacknowledged or out of order | 64 MiB for each core | The connection that holds most is closed |
 | Hellos that wait to be judged | A socket's buffer for each core | New ones are lost, and QUIC sends them again. Open connections have another socket |

@@ -55,7 +55,7 @@ A request makes four calls whatever the number of issuers, which a test counts. 
 **Three issuers cost 75 µs more than before, because a stock client's request now makes four calls where it made two.** It leaves no receipt, but the keepers must still hear its count.
 The drill's refills are such requests. A phone's own made four in both. We had suspected the drill of buying more tokens, but both commits issue 1.12 for an answer.
 
-So the calls now go over [sessions](../docs/protocol/log.md#sessions), which need one write each way and no second listener. These are one run each of the same cut, in turn on one guest, under `perf`:
+So the calls now go over [sessions](../internal/server/session/doc.go), which need one write each way and no second listener. These are one run each of the same cut, in turn on one guest, under `perf`:
 
 | µs an answer | Issuer | Relay and gateway, for the drift | The issuer over those |
 |---|---|---|---|

@@ -92,7 +92,7 @@ None is left out.
 ## Left
 
 - The judge sees that no answer broke in a rollout, but not which resumes reached a former node. A gateway that starts after a node has vacated cannot reach it,
-  as [the protocol](../docs/protocol/links.md#a-seat-with-two-nodes) says. Rolls restarted gateways during a rollout and lost no answer to that, but did not aim at it.
+  as [the protocol](../internal/wire/nodestate/doc.go) says. Rolls restarted gateways during a rollout and lost no answer to that, but did not aim at it.
 - Nothing altered a phone's stored view, and no run was an overload, so shared refusals met only relays that ran in fits.
 - The simulations ran without their weakened rules. `FuzzHostileServers` made only 1,308 executions in its two minutes, and `FuzzSign` 2,248.
 - Not checked here: hostile servers, hung and full disks, wrong clocks, successors of the trust root, quota, the proxy, the mobile binding, and real model servers.

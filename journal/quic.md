@@ -82,3 +82,14 @@ inference and the phone's disk. 60 proxies ran with no loss, and 150 with 1%, so
 | New chat, no connection | 2 | 165; 177 | 159; 417 | 12.1, 6.8 |
 | Restarted, so no ticket | 3 | 235; 253 | 227; 415 | 13.7, 6.9 |
 | First contact | 5 | 376; 412 | 378; 839 | 18.3, 12.4 |
+
+## The phone's padding and copies
+
+These are the exact rules, which the manual gives in short.
+
+**Padding.** At first a relay [may send](../docs/protocol/relay.md#connections) only three times the bytes that it has received. So a phone whose user is waiting repeats its first datagram
+until there is room for the reply that it expects: a view as large as its last, a bundle if it asks for one, and with no ticket 4,200 bytes of certificates.
+With no ticket it also pads its hello to two datagrams. It uses no address tokens.
+
+**Copies against loss.** A phone whose user is waiting sends its first datagram at least twice. Every phone sends the end of its handshake and the last datagram of each request twice, since no later packet would show their loss.
+If the first datagram that it hears is not the relay's first, it sends its own first one again.

@@ -6,7 +6,7 @@
 
 **Cause.** A node that left its seat closed its port, and lived only on the links that it had. A gateway closes a silent link after 2 s. It could then dial only the next node, which said `not-held`, and the former one exited since it had no link.
 
-**Fix.** Any gateway can [dial a former node](../../docs/protocol/links.md#reaching-a-former-node) until that holds nothing. The node listens on loopback, and whichever node has the seat's address passes connections on to it.
+**Fix.** Any gateway can [dial a former node](../../internal/wire/nodestate/doc.go) until that holds nothing. The node listens on loopback, and whichever node has the seat's address passes connections on to it.
 While no next node listens, the platform lends the former one the address. The node stays for its readers with no link too.
 
 The flag by which a new gateway keeps resumes away was deleted at first. An independent test, by a model, then lost sleepers' answers in the rollout from `dd575e06`, whose nodes cannot be dialled (`upgrade-rollout-loses-sleepers`). So the flag is back.
