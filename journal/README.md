@@ -171,6 +171,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [deployment](deployment.md): Following the deployment guide for real
 - [helm-chart](helm-chart.md): The Helm chart
 - [upgrades](upgrades.md): Stored deployments, and servers that know only the last release
+- [upgrade-check](upgrade-check.md): Upgrading a production fleet of v0.6 under load, and an end of the upgrade that lost all tokens
 - [routine-work](routine-work.md): Routine work that is forgotten, late or repeated
 - [renewal-and-growth](renewal-and-growth.md): Renewing certificates with no folder copied, adding machines, and the operator's bugs that stay
 - [model-server](model-server.md): A real model server
