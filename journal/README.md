@@ -46,6 +46,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [cleaning-inside](cleaning-inside.md): Cleaning copies only what it has understood
 - [apps](apps.md): Kotlin, installing, and relays that only forward
 - [operators-manual](operators-manual.md): Halving the operators' pages
+- [protocol-pages](protocol-pages.md): What the protocol pages keep, and where the rest went
 - [phone-libraries](phone-libraries.md): Swift over a C library, and Kotlin under Robolectric
 - [converting-files](converting-files.md): PDFs, HEIC and recordings become JPEG and WAV on the device
 - [webassembly](webassembly.md): The client in browsers and Node.js
