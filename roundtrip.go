@@ -33,7 +33,7 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err = cmp.Or(chatErr, err); err != nil {
 		return nil, &Error{Code: Rejected, Err: err}
 	}
-	q := client.Question{Body: body, Chat: true, ChatName: name, AnswerName: answer, Headers: callerOf(req), Model: modelName(req.Context()), MaxAttempts: c.maxAttempts}
+	q := client.Question{Body: body, Chat: true, ChatName: name, AnswerName: answer, Headers: callerOf(req), Model: nameIn(req.Context(), modelKey{}), MaxAttempts: c.maxAttempts}
 	var translation *openai.Response
 	switch openai.RouteOf(req) {
 	case openai.Chat:

@@ -31,8 +31,8 @@ type fetch struct {
 	via    http.RoundTripper
 	meter  *meter
 
-	issuer       wallet.Request
-	issuerHeader http.Header // of its reply
+	issuer   wallet.Request
+	response *http.Response // that getWhole has read
 
 	// sent, if set, is closed once the request has its place on a connection. It waits for after first.
 	sent, after chan struct{}
@@ -61,9 +61,14 @@ func (x *fetch) broken(err error) call.Result {
 func (x *fetch) do(ctx context.Context) call.Result {
 	switch x.Need {
 	case question.ViewOnly:
-		return x.getView(ctx)
+		result := x.getWhole(ctx, x.URL(), http.Header{}, nil, view.MaxSize)
+		if result.Fault == nil {
+			x.offer(x.response, result.Content)
+			x.pass(nil)
+		}
+		return result
 	case question.Issuer:
-		return x.askIssuer(ctx)
+		return x.getWhole(ctx, strings.TrimSuffix(x.Server, "/")+x.issuer.Path, x.issuer.Header.Clone(), x.issuer.Body, x.issuer.Limit)
 	default:
 		return x.askGateway(ctx)
 	}
@@ -137,27 +142,9 @@ func (x *fetch) roundTrip(ctx context.Context, url string, header http.Header, b
 // orderLimit is the longest that a part waits for the request before it, in case the transport never says so.
 const orderLimit = 150 * time.Millisecond
 
-func (x *fetch) getView(ctx context.Context) call.Result {
-	resp, err := x.roundTrip(ctx, x.URL(), http.Header{}, nil)
-	if err != nil {
-		return x.broken(err)
-	}
-	defer resp.Body.Close()
-	if refusal := x.Refusal(resp); refusal != nil {
-		return *refusal
-	}
-	result := x.readAll(resp, view.MaxSize)
-	if result.Fault == nil {
-		x.offer(resp, result.Content)
-		x.pass(nil)
-	}
-	return result
-}
-
 func (x *fetch) offer(resp *http.Response, data []byte) {
 	date, _ := http.ParseTime(resp.Header.Get("Date")) // None gives no opinion of the clock.
-	x.offered = &call.Offer{Data: data, Pushed: transport.Pushed(resp), Age: call.ParseAge(resp.Header.Get("Age")), Date: date}
-	x.offered.Short = resp.Header.Get(refusal.ShortageField) != ""
+	x.offered = &call.Offer{Data: data, Pushed: transport.Pushed(resp), Short: resp.Header.Get(refusal.ShortageField) != "", Age: call.ParseAge(resp.Header.Get("Age")), Date: date}
 }
 
 // pass hands chunks on to the run, with the view if that has not gone yet.
@@ -168,7 +155,20 @@ func (x *fetch) pass(chunks []seal.Chunk) {
 	}
 }
 
-func (x *fetch) readAll(resp *http.Response, limit int) call.Result {
+// getWhole is for a view or an issuer's reply, which come in no encapsulation.
+func (x *fetch) getWhole(ctx context.Context, url string, header http.Header, body []byte, limit int) call.Result {
+	resp, err := x.roundTrip(ctx, url, header, body)
+	if err != nil {
+		return x.broken(err)
+	}
+	defer resp.Body.Close()
+	if refusal := x.Refusal(resp); refusal != nil {
+		return *refusal
+	}
+	if want := x.issuer.ReplyType; x.Need == question.Issuer && want != "" && resp.Header.Get("Content-Type") != want {
+		return pathFailure(errors.New("the issuer's reply is not of the type that was asked for"))
+	}
+	x.response = resp
 	content := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), int64(limit))+bytes.MinRead))
 	if _, err := content.ReadFrom(io.TeeReader(io.LimitReader(resp.Body, int64(limit)+1), &x.meter.in)); err != nil {
 		return x.broken(err)
@@ -177,22 +177,6 @@ func (x *fetch) readAll(resp *http.Response, limit int) call.Result {
 		return pathFailure(fmt.Errorf("a reply is over %d bytes", limit))
 	}
 	return call.Result{Content: content.Bytes()}
-}
-
-func (x *fetch) askIssuer(ctx context.Context) call.Result {
-	resp, err := x.roundTrip(ctx, strings.TrimSuffix(x.Server, "/")+x.issuer.Path, x.issuer.Header.Clone(), x.issuer.Body)
-	if err != nil {
-		return x.broken(err)
-	}
-	defer resp.Body.Close()
-	if refusal := x.Refusal(resp); refusal != nil {
-		return *refusal
-	}
-	if want := x.issuer.ReplyType; want != "" && resp.Header.Get("Content-Type") != want {
-		return pathFailure(errors.New("the issuer's reply is not of the type that was asked for"))
-	}
-	x.issuerHeader = resp.Header
-	return x.readAll(resp, x.issuer.Limit)
 }
 
 // askGateway sends the inner request in a new outer layer, so that no relay can tell that two are of one question.

@@ -16,8 +16,8 @@ type naming struct {
 	Details Details  `json:"details"`
 	Receipt *Receipt `json:"receipt"`
 
-	key     []byte
-	refused bool // the device had no room for the secret
+	own     device.Answer // as this call last stored it or took it up
+	refused bool          // the device had no room for the secret
 }
 
 // lookUp gives a question what an earlier call has stored of its named answer, unless a recall has found that lost.
@@ -30,12 +30,12 @@ func (c *Client) lookUp(ctx context.Context, name string, q *call.Question) (n n
 	}
 	q.Request.Head.Header = append(q.Request.Head.Header, layout.Named)
 	asked := fmt.Appendf(nil, "%q %q %q %x", name, q.Model, q.Request.Head.Path, sha256.Sum256(q.Request.Body))
-	if q.Named, n.key = true, st.AnswerKey(q.Content.Sender(), sha256.Sum256(asked)); q.After != nil {
+	if q.Named, n.own.Key = true, st.AnswerKey(q.Content.Sender(), sha256.Sum256(asked)); q.After != nil {
 		return n, nil
 	}
-	kept, err := device.TakeUpAnswer(ctx, c.opts.Storage, n.key, c.now())
+	kept, err := device.TakeUpAnswer(ctx, c.opts.Storage, n.own.Key, c.now())
 	if len(kept.Secret) == layout.SecretSize && json.Unmarshal(kept.Receipt, &n) == nil && n.Receipt != nil {
-		q.Recall, q.RecallSeat = &kept, n.Details.Seat
+		q.Recall, q.RecallSeat, n.own = &kept, n.Details.Seat, kept
 	}
 	return n, err
 }
@@ -45,10 +45,10 @@ func (r *run) keepAnswer(a device.Answer) {
 	ctx, cancel := r.storageContext()
 	defer cancel()
 	details := r.details()
-	a.Key, a.Sealed = r.named.key, r.client.now()
+	a.Key, a.Sealed = r.named.own.Key, r.client.now()
 	a.Receipt, _ = json.Marshal(naming{Details: details, Receipt: details.Receipt}) // These fields always encode.
 	kept, err := device.KeepAnswer(ctx, r.client.opts.Storage, a)
-	if r.named.refused = !kept; err != nil {
+	if r.named.own, r.named.refused = a, !kept; err != nil {
 		r.call.Abort(call.StorageError(err))
 	}
 }

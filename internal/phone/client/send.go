@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/call"
+	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/question"
 	"larchmere.example/blindlot/internal/phone/seal"
+	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // send starts a request on a goroutine of its own, which posts its reports to the run's.
@@ -72,10 +74,18 @@ func (r *run) takeChunks(request *call.Request, chunks []seal.Chunk) {
 }
 
 func (r *run) ended(x *fetch, result call.Result) {
-	if x.Need == question.Issuer && result.Fault == nil && x.issuer.Accept(x.issuerHeader, result.Content) != nil {
+	if x.Need == question.Issuer && result.Fault == nil && x.issuer.Accept(x.response.Header, result.Content) != nil {
 		result = pathFailure(errors.New("the issuer's reply is not valid"))
 	}
 	r.with(func(now call.Time) { r.call.Ended(now, x.Request, result) })
+	// A gateway may say "replayed" as it likes, so only the storage can end the call.
+	if r.named.own.Secret != nil && result.Fault != nil && errors.Is(result.Fault.Err, problem.Replayed) {
+		ctx, cancel := r.storageContext()
+		defer cancel()
+		if device.TakenOver(ctx, r.client.opts.Storage, r.named.own, r.client.now()) {
+			r.call.Abort(call.Errorf(call.Interrupted, "a later call under the same name has taken the answer over"))
+		}
+	}
 }
 
 // elseAfter is how long a cancel waits for its first relay. Over QUIC, one that has just ended says nothing.

@@ -12,7 +12,6 @@ func startStopwatch() (stop func() time.Duration) {
 	var total atomic.Int64
 	ticker, stopped := time.NewTicker(tick), make(chan struct{})
 	go func() {
-		defer ticker.Stop()
 		for {
 			select {
 			case <-ticker.C:

@@ -4,13 +4,12 @@ import "larchmere.example/blindlot/internal/phone/call"
 
 //nolint:revive // Package call describes a Watcher and what it is told.
 type (
-	Watcher  = call.Watcher
-	View     = call.View
-	Draw     = call.Draw
-	DrawKind = call.DrawKind
-	Seal     = call.Seal
-	Message  = call.Message
-	Outcome  = call.Outcome
+	Watcher = call.Watcher
+	View    = call.View
+	Draw    = call.Draw
+	Seal    = call.Seal
+	Message = call.Message
+	Outcome = call.Outcome
 )
 
 // The ways to come by a seat.

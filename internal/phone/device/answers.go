@@ -58,27 +58,29 @@ func ChangeAnswers(s Storage, now time.Time, change func([]Answer) ([]Answer, er
 	return err
 }
 
+func updateAnswers(ctx context.Context, s Storage, now time.Time, change func([]Answer) ([]Answer, error)) error {
+	return locked(ctx, s, func() error { return ChangeAnswers(s, now, change) })
+}
+
 // KeepAnswer stores an answer in place of any with its Key, unless it has no secret or its sender no room. A crash leaves the old one or the new.
 func KeepAnswer(ctx context.Context, s Storage, a Answer) (kept bool, _ error) {
 	stored := false
-	err := locked(ctx, s, func() error {
-		return ChangeAnswers(s, a.Sealed, func(all []Answer) ([]Answer, error) {
-			taken, own := map[int]bool{}, 0
-			for _, other := range all {
-				if taken[other.Slot] = true; slices.Equal(other.Key[:min(8, len(other.Key))], a.Key[:8]) {
-					own++
-				}
+	err := updateAnswers(ctx, s, a.Sealed, func(all []Answer) ([]Answer, error) {
+		taken, own := map[int]bool{}, 0
+		for _, other := range all {
+			if taken[other.Slot] = true; slices.Equal(other.Key[:min(8, len(other.Key))], a.Key[:8]) {
+				own++
 			}
-			for taken[a.Slot] {
-				a.Slot++
-			}
-			all = slices.DeleteFunc(all, func(other Answer) bool { return slices.Equal(other.Key, a.Key) })
-			if stored = a.Secret != nil && own < maxAnswers-len(all); !stored {
-				return all, nil
-			}
-			a.Counter += counterStep
-			return append(all, a), s.Save(fmt.Sprintf(slotRecord, a.Slot), a.Receipt)
-		})
+		}
+		for taken[a.Slot] {
+			a.Slot++
+		}
+		all = slices.DeleteFunc(all, func(other Answer) bool { return slices.Equal(other.Key, a.Key) })
+		if stored = a.Secret != nil && own < maxAnswers-len(all); !stored {
+			return all, nil
+		}
+		a.Counter += counterStep
+		return append(all, a), s.Save(fmt.Sprintf(slotRecord, a.Slot), a.Receipt)
 	})
 	return err == nil && stored, err
 }
@@ -86,17 +88,25 @@ func KeepAnswer(ctx context.Context, s Storage, a Answer) (kept bool, _ error) {
 // TakeUpAnswer returns the answer with a key, or the zero Answer. Its caller's messages then outrank those of any earlier call.
 func TakeUpAnswer(ctx context.Context, s Storage, key []byte, now time.Time) (Answer, error) {
 	var found Answer
-	if err := locked(ctx, s, func() error {
-		return ChangeAnswers(s, now, func(all []Answer) (_ []Answer, err error) {
-			if i := slices.IndexFunc(all, func(a Answer) bool { return slices.Equal(a.Key, key) }); i >= 0 {
-				all[i].Counter = max(all[i].Counter, uint32(max(now.Sub(all[i].Sealed), 0)/stepTime)*counterStep)
-				found, all[i].Counter = all[i], all[i].Counter+counterStep
-				found.Receipt, err = s.Load(fmt.Sprintf(slotRecord, found.Slot))
-			}
-			return all, err
-		})
+	if err := updateAnswers(ctx, s, now, func(all []Answer) (_ []Answer, err error) {
+		if i := slices.IndexFunc(all, func(a Answer) bool { return slices.Equal(a.Key, key) }); i >= 0 {
+			all[i].Counter = max(all[i].Counter, uint32(max(now.Sub(all[i].Sealed), 0)/stepTime)*counterStep)
+			found, all[i].Counter = all[i], all[i].Counter+counterStep
+			found.Receipt, err = s.Load(fmt.Sprintf(slotRecord, found.Slot))
+		}
+		return all, err
 	}); err != nil {
 		return Answer{}, err
 	}
 	return found, nil
+}
+
+// TakenOver reports whether another call has taken up an answer that the caller last gave to KeepAnswer, or had from TakeUpAnswer.
+func TakenOver(ctx context.Context, s Storage, own Answer, now time.Time) bool {
+	taken := false
+	err := updateAnswers(ctx, s, now, func(all []Answer) ([]Answer, error) {
+		taken = slices.ContainsFunc(all, func(a Answer) bool { return slices.Equal(a.Secret, own.Secret) && a.Counter > own.Counter+counterStep })
+		return all, nil
+	})
+	return err == nil && taken
 }

@@ -271,13 +271,45 @@ func TestAnAppThatIsKilledInMidUploadIsAnsweredOnce(t *testing.T) {
 func TestTheLaterOfTwoCallsTakesANamedAnswerOver(t *testing.T) {
 	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
 		f.Engine = numbering(10, 1)
-		earlier, err := p.Stream(blindlot.WithAnswer(t.Context(), "a"), []byte("q"))
-		if err != nil {
-			t.Fatal(err)
+		stream := func() *blindlot.Stream {
+			s, err := p.Stream(blindlot.WithAnswer(t.Context(), "a"), []byte("q"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return s
 		}
-		askNamed(t, p.Client, "a", "q", "1111111111")
-		if got, _, err := read(earlier); !strings.HasPrefix("1111111111", got) || !errors.Is(err, blindlot.Interrupted) || f.Started() != 1 {
-			t.Errorf("the earlier call got %q and %v, and the model ran %d times", got, err, f.Started())
+		earlier := stream()
+		for range 2 { // The call that sealed the question gives way, and then one that took it up.
+			later := stream()
+			within(t, time.Second, func() {
+				got, _, err := read(earlier)
+				if !strings.HasPrefix("1111111111", got) || !errors.Is(err, blindlot.Interrupted) || !strings.Contains(err.Error(), "taken the answer over") {
+					t.Errorf("the earlier call got %q and %v", got, err)
+				}
+			})
+			earlier = later
+		}
+		if got, _, err := read(earlier); got != "1111111111" || err != nil || f.Started() != 1 {
+			t.Errorf("the last call got %q and %v, and the model ran %d times", got, err, f.Started())
+		}
+	})
+}
+
+func TestAGatewaysWordAloneTakesNoAnswerOver(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		var lies atomic.Int32
+		f.Engine = numbering(1, 1)
+		f.Gateway = func(r fabrictest.Request) error {
+			if (r.Sealed || r.Resume) && lies.Add(-1) >= 0 {
+				return problem.Replayed
+			}
+			return nil
+		}
+		for range 2 { // The first call seals the question, and the second takes it up.
+			lies.Store(2)
+			if askNamed(t, p.Client, "a", "q", "1"); lies.Load() >= 0 {
+				t.Error("the call did not meet both refusals")
+			}
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
@@ -192,7 +193,7 @@ func (p *phone) wantRedraws(n int) {
 	}
 }
 
-func (p *phone) count(kinds ...client.DrawKind) (n int) {
+func (p *phone) count(kinds ...call.DrawKind) (n int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, d := range p.draws {
