@@ -9,7 +9,7 @@ import net from "node:net";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createOpenAI } from "@ai-sdk/openai";
-import { advice, BlindlotError, codeOf, connect, isRefusal } from "@larchmere/blindlot";
+import { advice, answerHeaders, BlindlotError, chatHeaders, codeOf, connect, isRefusal } from "@larchmere/blindlot";
 import { generateText, streamText } from "ai";
 import OpenAI from "openai";
 
@@ -39,6 +39,12 @@ test("the advice is that of the Go client", () => {
   const codes = [...source.matchAll(/(\w+) +Code = "(.*)"/g)];
   assert.ok(codes.length > 20);
   for (const [, name, code] of codes) assert.equal(advice(code), new RegExp(`\t${name}: +"(.*)",`).exec(source)?.[1] ?? "");
+});
+
+test("a name that is no string is refused", () => {
+  for (const headers of [chatHeaders, answerHeaders]) {
+    for (const name of [7, 121, null, undefined, { id: 1 }]) assert.throws(() => headers(name), /a name must be a string/);
+  }
 });
 
 test("a model chooses its pool", async () => {

@@ -93,6 +93,11 @@ class Package(unittest.TestCase):
     def test_a_chats_name_may_hold_half_a_character(self):
         self.assertNotEqual(blindlot.chat_headers("\ud83d"), blindlot.chat_headers("\ud83e"))
 
+    def test_a_name_that_is_no_text_is_refused(self):
+        for headers in (blindlot.chat_headers, blindlot.answer_headers):
+            for name in (7, None, b"a"):
+                self.assertRaisesRegex(TypeError, "a name must be a str", headers, name)
+
     def test_forked_workers_share_a_client_that_threads_are_using(self):
         with ThreadPoolExecutor(4) as threads:
             in_parent = threads.map(ask, self.questions)

@@ -24,7 +24,8 @@ export function answerHeaders(name: string): Record<string, string> {
   return { "Blindlot-Answer": quoted(name) };
 }
 
-function quoted(name: string): string {
+function quoted(name: unknown): string {
+  if (typeof name !== "string") throw new TypeError(`a name must be a string, and not ${name === null ? "null" : typeof name}`);
   // JSON escapes half of a surrogate pair, which a URI cannot hold.
   return encodeURIComponent(JSON.stringify(name).slice(1, -1));
 }

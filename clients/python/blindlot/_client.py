@@ -65,7 +65,9 @@ def answer_headers(name: str) -> dict[str, str]:
     return {"Blindlot-Answer": _quoted(name)}
 
 
-def _quoted(name: str) -> str:
+def _quoted(name: object) -> str:
+    if not isinstance(name, str):
+        raise TypeError(f"a name must be a str, and not {type(name).__name__}")
     return quote(name, safe="", errors="surrogatepass")
 
 
