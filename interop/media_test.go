@@ -130,7 +130,7 @@ func convertsFiles(t *testing.T, decodesSound bool, ask device) {
 			wantSpeech(t, arrived(t, ask(call{Part: note}), "data:"))
 		})
 		t.Run("a voice note for a transcription gets as far as the node", func(t *testing.T) {
-			if got := ask(call{Recording: inBase64("note.m4a")}); got.Code != blindlot.Rejected || !strings.Contains(got.Message, "this model makes no transcriptions") {
+			if got := ask(call{Recording: inBase64("note.m4a")}); got.Code != blindlot.Rejected || !strings.Contains(got.Message, "this model makes no transcriptions") || strings.Contains(got.Message, "rejected: rejected") {
 				t.Errorf("got the code %q, %s", got.Code, got.Message)
 			}
 		})
@@ -155,7 +155,8 @@ func convertsFiles(t *testing.T, decodesSound bool, ask device) {
 		"too many bytes":   {pdfPart("JVBERi0x" + strings.Repeat("A", blindlot.MaxQuestion)), blindlot.TooLarge, "too-large"},
 		"a damaged PDF":    {pdfPart(inBase64("report.pdf")[:200]), blindlot.Rejected, "damaged"},
 		"a damaged HEIC":   {object{"type": "image_url", "image_url": "data:image/heic;base64," + inBase64("photo.heic")[:200]}, blindlot.Rejected, "damaged"},
-		"another document": {pdfPart(inBase64("make_media.py")), blindlot.Rejected, "metadata cannot be removed"},
+		"another document": {pdfPart(inBase64("make_media.py")), blindlot.Rejected, "this file is no PDF or HEIC, and no other's metadata can be removed"},
+		"an empty file":    {pdfPart(""), blindlot.Rejected, "is no PDF"},
 		"a playlist":       {object{"type": "input_audio", "input_audio": object{"data": playlist, "format": "m4a"}}, blindlot.Rejected, "cannot be converted"},
 	} {
 		t.Run(name, func(t *testing.T) {

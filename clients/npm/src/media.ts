@@ -100,8 +100,12 @@ export class Converter {
 
     const inChat = type === "file" || type === "image_url";
     if (!inChat && type !== "input_file" && type !== "input_image") return undefined;
-    const { start, bytes } = inline(field(field(part, "file") ?? part, "file_data") ?? field(image, "url") ?? image);
-    if (!heic.test(start) && !start.startsWith("%PDF-")) return undefined;
+    const file = field(field(part, "file") ?? part, "file_data");
+    const { start, bytes } = inline(file ?? field(image, "url") ?? image);
+    if (!heic.test(start) && !start.startsWith("%PDF-")) {
+      if (file === undefined || type === "image_url" || type === "input_image") return undefined;
+      throw new BlindlotError("rejected", "this file is no PDF or HEIC, and no other's metadata can be removed");
+    }
     const detail = field(image, "detail") ?? field(part, "detail");
     return (await this.#once(heic.test(start) ? heicPhoto : pdfPages, bytes(), caller)).map((jpeg) => {
       const url = `data:image/jpeg;base64,${toBase64(jpeg)}`;

@@ -90,9 +90,12 @@ def _convert_part(part: object, caller: str) -> list[object]:
 
     if kind not in ("file", "input_file", "image_url", "input_image"):
         return [part]
-    file = _bytes_of(_field(_field(part, "file") or part, "file_data") or _field(image, "url") or image)
+    inline = _field(_field(part, "file") or part, "file_data")
+    file = _bytes_of(inline or _field(image, "url") or image)
     decode = _decoders.heic_photo if _HEIC.match(file) else _decoders.pdf_pages if file.startswith(b"%PDF-") else None
     if decode is None:
+        if inline is not None and kind in ("file", "input_file"):
+            raise Error("rejected", "this file is no PDF or HEIC, and no other's metadata can be removed")
         return [part]
     urls = ["data:image/jpeg;base64," + base64.b64encode(one).decode() for one in _memory.convert(decode, file, caller)]
     detail = _field(image, "detail") or _field(part, "detail")

@@ -62,7 +62,7 @@ func (s *server) transcribe(ctx context.Context, r transcription.Request, progre
 // transcriptionJob serves only a release that was checked for this. A transcription has no salt, so a server with a cache could show one user what another has sent.
 func (e *Engine) transcriptionJob(q *node.Question, a node.Answer) (*job, error) {
 	if !e.tester.serves[speechMedium] {
-		return nil, refusedAs("this model makes no transcriptions: name one that does")
+		return nil, errors.New("this model makes no transcriptions: name one that does")
 	}
 	r, err := transcription.Parse(q.Body)
 	if err != nil {
