@@ -45,6 +45,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [proxy-media](proxy-media.md): Photos through the proxy
 - [cleaning-inside](cleaning-inside.md): Cleaning copies only what it has understood
 - [apps](apps.md): Kotlin, installing, and relays that only forward
+- [app-check](app-check.md): An app on each client, from the manual alone
 - [operators-manual](operators-manual.md): Halving the operators' pages
 - [protocol-pages](protocol-pages.md): What the protocol pages keep, and where the rest went
 - [phone-libraries](phone-libraries.md): Swift over a C library, and Kotlin under Robolectric

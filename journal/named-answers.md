@@ -34,7 +34,7 @@ In the simulated fleet, 20 kills at random points each gave the next process the
 |---|---|---|
 | The model fails in mid-answer, or its server crashes, and the user asks again as the error advises | Each retry read the same half answer and the same error, for ten minutes | The device erases the secret at any error that the node has sealed. The node could not do it: the first call may have yet to learn of a crash, and would send its question again |
 | A backup is restored after three more readings | Its counter was behind, so each of the next calls failed after 60 s | The counter also follows the clock |
-| A second call under the same name | The first is refused as `replayed` until its patience ends, after 30 to 64 s. Two that began within 150 ms both ran | Unchanged, and in the manual. A gateway can say `replayed` too, so the first call cannot stop at that word |
+| A second call under the same name | The first is refused as `replayed` until its patience ends, after 30 to 64 s. Two that began within 150 ms both ran | A gateway can say `replayed` too, so the first call cannot stop at that word. It [now asks its storage](app-check.md#faults) |
 | A question that moves seats; 30 apps that come back during a rollout | Each got the same answer, or a whole new one once its node had gone | Tests hold that |
 
 ## A call's own times
