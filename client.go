@@ -76,7 +76,7 @@ func WithRawBytes(ctx context.Context) context.Context { return context.WithValu
 func (c *Client) plain(ctx context.Context, question []byte) client.Question {
 	raw, file := ctx.Value(rawKey{}) != nil, ctx.Value(fileKey{}) != nil
 	chat, answer := nameIn(ctx, chatKey{}), nameIn(ctx, answerKey{})
-	return client.Question{Body: question, Raw: raw, File: file, ChatName: chat, AnswerName: answer, Model: nameIn(ctx, modelKey{}), Final: true, MaxAttempts: c.maxAttempts}
+	return client.Question{Body: question, Raw: raw, File: file, ChatName: chat, AnswerName: answer, Model: modelName(ctx), Final: true, MaxAttempts: c.maxAttempts}
 }
 
 // Ask sends a question, which is UTF-8 text or a photo, and returns the whole answer. A photo loses its metadata first. For a file, use AskFile.
@@ -110,7 +110,7 @@ func (c *Client) Prepare() { c.PrepareContext(context.Background()) }
 // PrepareContext is Prepare, with ctx's values passed to the Transport and to AccountToken.
 // Cancelling ctx has no effect.
 func (c *Client) PrepareContext(ctx context.Context) {
-	c.client.PrepareDraft(ctx, client.Question{Model: nameIn(ctx, modelKey{})})
+	c.client.PrepareDraft(ctx, client.Question{Model: modelName(ctx)})
 }
 
 // PrepareAsk is Prepare for a large question, such as a photo, that Ask or Stream will probably be given.
@@ -130,7 +130,7 @@ func (c *Client) PrepareChat(draft []byte) { c.PrepareChatContext(context.Backgr
 
 // PrepareChatContext is PrepareChat for a chat that ctx names. See [WithChat] and [Client.PrepareContext].
 func (c *Client) PrepareChatContext(ctx context.Context, draft []byte) {
-	c.client.PrepareDraft(ctx, client.Question{Body: draft, Chat: true, ChatName: nameIn(ctx, chatKey{}), Model: nameIn(ctx, modelKey{})})
+	c.client.PrepareDraft(ctx, client.Question{Body: draft, Chat: true, ChatName: nameIn(ctx, chatKey{}), Model: modelName(ctx)})
 }
 
 // Refresh fetches and verifies the newest manifest. Questions do so by themselves.
@@ -140,7 +140,7 @@ func (c *Client) Refresh(ctx context.Context) error { return c.client.Refresh(ct
 // An app that calls Refill from a background job moves that work off peak, and away from the time of any question.
 // The tokens are for the region of the model that ctx names, or else of the last request.
 // While the service is overloaded it fails with [Busy].
-func (c *Client) Refill(ctx context.Context) error { return c.client.RefillFor(ctx, nameIn(ctx, modelKey{})) }
+func (c *Client) Refill(ctx context.Context) error { return c.client.RefillFor(ctx, modelName(ctx)) }
 
 // NetworkChanged drops idle connections and transport tickets. An app that is told of a new network should call it,
 // so that no relay can follow the device from one to the other. Answers that are under way go on by themselves.

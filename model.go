@@ -17,6 +17,8 @@ func WithModel(ctx context.Context, name string) context.Context {
 	return context.WithValue(ctx, modelKey{}, name)
 }
 
+func modelName(ctx context.Context) string { return nameIn(ctx, modelKey{}) }
+
 // Models returns the names of the models that the app team has approved. A fleet that names none has one, called "blindlot".
 func (c *Client) Models(ctx context.Context) ([]string, error) {
 	names, _, err := c.client.Models(ctx)

@@ -33,7 +33,7 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err = cmp.Or(chatErr, err); err != nil {
 		return nil, &Error{Code: Rejected, Err: err}
 	}
-	q := client.Question{Body: body, Chat: true, ChatName: name, AnswerName: answer, Headers: callerOf(req), Model: nameIn(req.Context(), modelKey{}), MaxAttempts: c.maxAttempts}
+	q := client.Question{Body: body, Chat: true, ChatName: name, AnswerName: answer, Headers: callerOf(req), Model: modelName(req.Context()), MaxAttempts: c.maxAttempts}
 	var translation *openai.Response
 	switch openai.RouteOf(req) {
 	case openai.Chat:
@@ -82,8 +82,7 @@ func scrubEmbeddings(q *client.Question) error {
 // that would be a new draw, and perhaps a second crashed model server. So it gets a status that it does not retry.
 func refusalFor(req *http.Request, err error) (*http.Response, error) {
 	sealed, ok := errors.AsType[*problem.Error](err)
-	code := CodeOf(err)
-	fromSDK := req.Header.Get("X-Stainless-Retry-Count") != ""
+	code, fromSDK := CodeOf(err), req.Header.Get("X-Stainless-Retry-Count") != ""
 	if code == UnknownModel && fromSDK {
 		return jsonResponse(req, http.StatusNotFound, openai.ErrorBody(string(code), err.Error())), nil
 	}

@@ -158,7 +158,7 @@ func (x *fetch) pass(chunks []seal.Chunk) {
 // getWhole is for a view or an issuer's reply, which come in no encapsulation.
 func (x *fetch) getWhole(ctx context.Context, url string, header http.Header, body []byte, limit int) call.Result {
 	resp, err := x.roundTrip(ctx, url, header, body)
-	if err != nil {
+	if x.response = resp; err != nil {
 		return x.broken(err)
 	}
 	defer resp.Body.Close()
@@ -168,7 +168,6 @@ func (x *fetch) getWhole(ctx context.Context, url string, header http.Header, bo
 	if want := x.issuer.ReplyType; x.Need == question.Issuer && want != "" && resp.Header.Get("Content-Type") != want {
 		return pathFailure(errors.New("the issuer's reply is not of the type that was asked for"))
 	}
-	x.response = resp
 	content := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), int64(limit))+bytes.MinRead))
 	if _, err := content.ReadFrom(io.TeeReader(io.LimitReader(resp.Body, int64(limit)+1), &x.meter.in)); err != nil {
 		return x.broken(err)
