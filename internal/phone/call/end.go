@@ -82,8 +82,8 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 	if c.seat.untied {
 		r.seating = draw.Seating{}
 	}
-	r.seating.Heard = c.question.Chat && c.answer.delivered
 	c.seat.turn.hear(c.question.Said+e.Text, c.question.Sampled && c.question.Said == "")
+	r.seating.Heard, c.seat.turn = c.question.Chat && c.answer.delivered, nil // A request that saw the answer open must not undo that.
 	return r, cancel
 }
 

@@ -326,6 +326,36 @@ func TestOverlappingUnnamedChatsEachKeepTheirSecret(t *testing.T) {
 	}
 }
 
+// The other request has seen the answer open and unread, and gets the storage only once that has ended.
+func TestAChatKeepsItsSecretIfAnotherWaitsForTheStorageAsItsAnswerEnds(t *testing.T) {
+	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		f.Engine = func(_ context.Context, q *fabrictest.Question, write fabrictest.Writer) error {
+			return reply(q, write, longAnswer)
+		}
+		in, storage := watchEngine(f), &troubledStorage{Storage: p.opts.Storage}
+		p.opts.Storage = storage
+		p.restart()
+		post := func(messages ...message) (*http.Response, error) {
+			body, _ := json.Marshal(message{"messages": messages})
+			req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, chat.Path, bytes.NewReader(body))
+			return p.RoundTrip(req)
+		}
+		opening, err := post(says("user", "mine"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		storage.lockTime.Store(int64(500 * time.Millisecond))
+		other := make(chan error)
+		go func() { other <- drain(post(says("user", "other"), says("assistant", "Yes?"), says("user", "and?"))) }()
+		time.Sleep(100 * time.Millisecond)
+		storage.lockTime.Store(0)
+		err = errors.Join(drain(opening, nil), <-other, drain(post(says("user", "mine"), says("assistant", longAnswer), says("user", "and?"))))
+		if asked := in.take(); err != nil || asked[2].Chat != asked[0].Chat {
+			t.Errorf("the second turn lost its chat's secret: %v", err)
+		}
+	})
+}
+
 // Only so many chats keep their bundles. Any other fetches its seat's again.
 func TestAChatWhoseBundleWasPushedOutKeepsItsSeatAndItsSecret(t *testing.T) {
 	simulateChats(t, 20, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
