@@ -293,11 +293,12 @@ groups:
           summary: "A machine's nodes keep ending, or will not start."
           runbook_url: "{{ $externalLabels.repository_url }}docs/operations/runbook.md#nodesrestarting"
       - alert: WitnessesFailing
-        expr: "max(blindlot_log_failing_witnesses) > 1"
-        for: 2m
+        # Two must fail for two minutes. Three of seven leave no quorum, and page within a minute, as any lost role does.
+        expr: "max(blindlot_log_failing_witnesses) > 2 or min_over_time(max(blindlot_log_failing_witnesses)[2m:]) > 1"
+        for: 15s
         labels: {severity: page}
         annotations:
-          summary: "Two witnesses are failing. One more stops the log."
+          summary: "{{ $value }} witnesses are failing. Three of seven stop the log, and all questions ten minutes later."
           runbook_url: "{{ $externalLabels.repository_url }}docs/operations/runbook.md#witnessesfailing"
       - alert: WitnessHalted
         expr: "blindlot_witness_halted == 1 or blindlot_witness_branches_left > 0"

@@ -46,3 +46,28 @@ tests:
       - eval_time: 1m30s
         expr: *firing
         exp_samples: [{labels: '{alertname="RelaysGone"}', value: 1}]
+
+  - name: every witness dies
+    interval: 15s
+    input_series:
+      - {series: 'blindlot_log_failing_witnesses{instance="leader"}', values: 0x4 7x15}
+      - {series: 'blindlot_log_failing_witnesses{instance="follower"}', values: 0x20}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: &witnesses 'group by (alertname) (ALERTS{alertstate="firing", severity="page", alertname="WitnessesFailing"})'
+        exp_samples: []
+      - eval_time: 1m30s
+        expr: *witnesses
+        exp_samples: [{labels: '{alertname="WitnessesFailing"}', value: 1}]
+
+  - name: two witnesses fail, which leaves a quorum
+    interval: 15s
+    input_series:
+      - {series: 'blindlot_log_failing_witnesses', values: 0x4 2x15}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *witnesses
+        exp_samples: []
+      - eval_time: 3m30s
+        expr: *witnesses
+        exp_samples: [{labels: '{alertname="WitnessesFailing"}', value: 1}]
