@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/deploy/cluster"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
 func init() {
@@ -53,7 +54,11 @@ func printLives(w io.Writer, s *api.LedgerStatus) {
 	date := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 	fmt.Fprintln(w, "\nShards")
 	for _, shard := range s.Shards {
-		fmt.Fprintf(w, "  %d\tlife %d (%s)\tthe controller hears %d vote and %d apply", shard.Shard, shard.Life, shard.Origin, shard.Voters, shard.Applicants)
+		origin := shard.Origin
+		if origin == lives.Broken.String() {
+			origin = "since a break" // the shard itself may be sound
+		}
+		fmt.Fprintf(w, "  %d\tlife %d (%s)\tthe controller hears %d vote and %d apply", shard.Shard, shard.Life, origin, shard.Voters, shard.Applicants)
 		if shard.LeftOut {
 			fmt.Fprint(w, "\ttakes no tokens until the next key")
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 )
@@ -65,5 +66,13 @@ func TestAReplicaOfFiveIsSafeToStopOnlyBesideThreeThatPair(t *testing.T) {
 				t.Errorf("with the runs %v, %s is safe to stop: %v", runs, replica.Name, replica.CanStop)
 			}
 		}
+	}
+}
+
+func TestAShardThatVotesAgainIsNotCalledBroken(t *testing.T) {
+	var out strings.Builder
+	printLives(&out, &api.LedgerStatus{Shards: []api.ShardStatus{{Life: 3, Origin: "broken", Voters: 5}}})
+	if !strings.Contains(out.String(), "life 3 (since a break)") {
+		t.Errorf("status says %q", out.String())
 	}
 }
