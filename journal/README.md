@@ -4,7 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 An entry's numbers are those of its day; [docs/performance.md](../docs/performance.md) has the current ones.
 So are its paths and the names of its tests: older entries come from before the packages were grouped as [DEVELOPING.md](../DEVELOPING.md#package-map) shows.
 [BASELINE](BASELINE) names the commit of the plain, untuned version that later work is measured against.
-[bugs/](bugs/README.md) has one entry for each fault that independent tests found.
+[bugs/](bugs/README.md) has one entry for each fault that independent tests found. Models did all of the work here, every second reading and independent test included.
 
 ## The goal
 

@@ -44,7 +44,7 @@ Orientations are read, and not refused, as Pillow reads them: EXIF first, and th
 
 386 files from cjpeg, jpegtran, ImageMagick, ffmpeg, cwebp, libheif, avifenc, SVT-AV1, LAME and ExifTool, most of them JPEGs of each size, sampling and kind of scan. Four are refused, as meant: arithmetic coding, two lossless JPEGs and GSM. Each other decoded to the same pixels or samples after cleaning, and a second cleaning changed nothing.
 Each JPEG was also cleaned with a trailer in place of its end marker, and gave the same bytes, but for a progressive one that leaves out detail, which is refused. Each was refused with its last coded byte missing.
-A second tester compared the cleaners with those of `3c689641` on 949 files from the tests of Pillow, pillow-heif, mutagen and Debian's forensics samples, with photos from real phones among them.
+Another model compared the cleaners with those of `3c689641` on 949 files from the tests of Pillow, pillow-heif, mutagen and Debian's forensics samples, with photos from real phones among them.
 Six were newly refused: two bitmaps of OS/2, a lossless JPEG, a TIFF of WebP, a cut JPEG and a corrupt one. One MP3 lost a further frame, and three PNGs gained their orientation.
 
 ## What stays

@@ -39,7 +39,7 @@ Refusing every new history while the table is full was rejected by calculation. 
 
 Refusing every new cancel is worse than evicting, too: 6,600 forged cancels a second would then shut out all true ones, where eviction takes 65,536 within one spend. So a cancel that finds the table full is still kept among the newest, and its phone is told to send it again. Released phones do so.
 
-## What a second tester found
+## What a second test found
 
 | Fault | Seen | Now |
 |---|---|---|

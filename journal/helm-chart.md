@@ -34,7 +34,7 @@ All 23,461 answers in 96 s were right, and the slowest took 225 ms. The broken i
 
 Debian's Prometheus is built without Kubernetes discovery, so the tests use conda-forge's. Neither registry has Grafana, so no dashboard has been drawn.
 
-## A second reader
+## A second reading
 
 Following the page word for word, from the production topology of the page on deploying, showed faults that the test's own set-up had hidden:
 

@@ -28,7 +28,7 @@ Three details came from asking what a single fault would now cost.
 
 One wrong turn: at first a stock client's request also waited for the keepers before its reply. The simulation then saw a 429 overtake the reply with the last tokens, in all six schedules. Such a request leaves no receipt, so nothing waits for it now.
 
-## What a second reader found
+## What a second reading found
 
 Each has a test that failed before its fix.
 

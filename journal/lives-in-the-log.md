@@ -109,7 +109,7 @@ Without the wait it failed with `ledger-unavailable`. The replicas' logs show wh
 Such a spend also loses its token, since one replica keeps its yes. In three planned stops of a quorum under load, all 24 spends that were under way did. The phone uses another.
 A replica could first say for 0.6 s that it does not vote, and go on voting, so that spenders stop sending. That lengthens every stop, and was not built. `ledger.TestKnownIssueAPlannedStop…` shows the loss.
 
-A second reader of these changes restored three things:
+Another model read these changes, and restored three things:
 
 - The e2e tests of a break had no time limit. They now ask within 10 s, and `scenario.TestALedgerAndItsSpendersOnOldDisks…` counts from the replicas' return.
 - With `sim.TestSchedulesOfTwoShardsWithDifferentKeys` went the only test that a replica holds to the log's digest key. `core.TestAReplicaVotesUnderNoOtherDigestKeyThanTheLogs` is that now.

@@ -28,7 +28,7 @@ So a recall is a call of its own, which begins as if a chunk had come. Wherever 
 
 In the simulated fleet, 20 kills at random points each gave the next process the same bytes, with one sealed token and one run. In one such run 12 came before the first byte, and 6 in mid-answer.
 
-## What a second reader found
+## What a second reading found
 
 | Case, in the simulated fleet | What happened | Now |
 |---|---|---|

@@ -108,7 +108,7 @@ A phone cannot tell a stall from a death but by waiting.
 | Every question that has had a chunk, or whose device has met overload | Built, and taken back. By calculation it puts 1 to 2% of a lost zone's questions over their limit of 1 s |
 | **A device with two redraws or one, and an `Ask` whose node has written part of the answer** | The same ten stalls cost two redraws, and no question takes over 1 s. A device with three or four still moves at once |
 
-## What a second reader tried
+## What a second reading tried
 
 `FuzzHostileDoors` lets relays choose among refusals, resets, replaced connections and delays, while gateways call seats dead. In 250 stories of 12 questions, no two calls shared a token and no draw was gained.
 In 1,000 stories of `FuzzAnOverloadEndsInBusy`, every question that had been refused once ended in `busy`, and paid no redraw. A proxy over TLS carried a view and an upload, in a trial with its authority among the system's.

@@ -40,7 +40,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Embeddings wait for chats | `model.TextsThatAreKeptApartEachWaitForAChat` | [The cost of a fix](bugs/pooled-vectors-lose-text.md) |
 | A chunk's wait | `gateway.AChunkWaitsAStepOrMoreAtItsGateway`, `gateway.AChunkThatIsInTimeWaitsAsLongAsALateOne` | [The cost of a fix](strides.md#a-margin-for-each-answer) |
 | One machine's connections | **None.** It is from reading | [Not tried](sessions.md#what-is-left) |
-| A misjudged slow seat | None for schemas, which need a real GPU, or for a busy core. `model.TestStepsThatReadAUsersPromptAreNotTimed` is an ordinary test that shows the untimed GPU | [The cost of a fix](slow-seats.md#what-a-second-reader-found) |
+| A misjudged slow seat | None for schemas, which need a real GPU, or for a busy core. `model.TestStepsThatReadAUsersPromptAreNotTimed` is an ordinary test that shows the untimed GPU | [The cost of a fix](slow-seats.md#what-a-second-reading-found) |
 | No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |
 | An old folder lacks a new zone | `controller.AnOldConfigPutsAPoolsSeatInAnotherRegion`. None for a new pool | [The rest of a fix](bugs/new-zone-joins-first-region.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |

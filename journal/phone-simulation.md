@@ -2,7 +2,7 @@
 
 ## The problem
 
-Regions, pools and shifts met older rules for giving up and for paying, and testers found a dozen ways to strand a phone. A case for each would have left its siblings.
+Regions, pools and shifts met older rules for giving up and for paying, and models' independent tests found a dozen ways to strand a phone. A case for each would have left its siblings.
 
 ## The decision
 

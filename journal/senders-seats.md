@@ -51,7 +51,7 @@ So the three worst pairs were played once more, with twelve devices each, the sa
 | Job, cut answers | 1.44 | 1.21 to 1.57 | 10,797 |
 | Job, only bad seats answer | 1.58 | 1.46 to 1.68 | 10,798 |
 
-Playing only the failures again cannot pass them by itself. So a second reader fixed sizes and a rule beforehand, and played four pairs once, with `-sender-seed 1`, before the fixes below. A pair passes if its share and twice its standard error are within the limit, and the test now judges so.
+Playing only the failures again cannot pass them by itself. So another model fixed sizes and a rule beforehand, and played four pairs once, with `-sender-seed 1`, before the fixes below. A pair passes if its share and twice its standard error are within the limit, and the test now judges so.
 
 | Pair | Devices | Share | Its devices | Limit | Verdict |
 |---|---|---|---|---|---|
@@ -74,7 +74,7 @@ Four of these 20 devices of the job's are over 1.7 by themselves, so the first f
 - The canary's chats had no names, so a day's probes would all have gone to one seat. No test noticed. It now names each.
 - Deleting the matching freed 390 of the phone's lines, and not 1,000. The [shelf](shelf.md), the [queue](senders-queue.md) and the shifts took the rest.
 
-## What a second reader found
+## What a second reading found
 
 Each has a test that failed first, and all but the last run on the real client.
 

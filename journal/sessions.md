@@ -98,7 +98,7 @@ Runs that failed:
 | The first rollout, at the usual priority | Six needless terms in three minutes, and we ended it. Reports failed and sessions were dropped | The machine's load average was 200 to 490, and dozens of other threads were runnable on each replica's core. One term was the resignation over one gateway. 200 real mirrors also took all of the simulators' cores |
 | The first long run | Ended after two faults | It showed the unread heartbeats, and the gateway that failed for good |
 
-## What a second reader found
+## What a second reading found
 
 | Tried | Seen |
 |---|---|

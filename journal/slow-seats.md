@@ -41,7 +41,7 @@ In 200 random pools of 100 seats at each of five loads, from idle to a million t
 A rested GPU is idle, and need only beat its busy peers to return. So at high load a slow GPU returns and relapses, and the doubling bounds what that costs.
 All of this rests on the simulation's constants. No real GPU has been timed.
 
-## What a second reader found
+## What a second reading found
 
 - **Many short answers had a sound seat rested.** A step takes longer for each answer in it, and only contexts counted as work. In a pool with 2 or 20 answers a seat, one with 256 short ones at twice the usual step was taken for slow.
   The tokens that a seat writes in a second, which are its open answers over a token's time, now excuse it too. Slowness does not raise that either.

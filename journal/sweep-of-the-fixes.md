@@ -22,7 +22,7 @@ CI plays ten at `small`. The other 31 ran on `3c850106`, five at a time beside o
 The last seven were those that time a wait or overload the fabric. We had crowded the machine: their controls' p99 was 38 to 355 ms, and in four the generator dropped questions. Each ran again on eight or nine cores of its own.
 
 Six then passed, on `5cf5c89e` or `f2153d41`. **`faults-in-overload.json` failed on both.** It broke no promise, but the drill reported that its attacks had found nothing to act on, so they went untested.
-It had passed three times on an earlier commit of this round, but with `--probes 0.1`. [The drill's attacker was at fault](bugs/attacker-stopped-by-refused-handshakes.md), and is fixed.
+It had passed three times on an earlier commit, but with `--probes 0.1`. [The drill's attacker was at fault](bugs/attacker-stopped-by-refused-handshakes.md), and is fixed.
 
 `zone-loss.json` at `one_machine` [passed three times of three](cost-of-the-fixes.md#the-zone-cut-again).
 

@@ -1,6 +1,6 @@
 # An outage of every region's issuers spent all of a device's redraws
 
-**Found by** following a tester's lead.
+**Found by** following a lead from a model's independent test.
 
 **How it showed.** An open chat had no tokens, and no issuer answered. Each try paid to move to the other region, and four tries spent four redraws.
 

@@ -7,6 +7,6 @@ The log then took an order from a certificate of the retired authority.
 
 **Cause.** [All three steps](old-desk-rotates-a-key.md) were exempt from the check of the previous authority, though only `retire` removes it.
 
-**Fix.** Only `retire` is exempt. The same tester saw in the code that a stale copy of the *other* party's `public` kept its retired authority trusted, since only the issuing one was compared. All are now.
+**Fix.** Only `retire` is exempt. The same model saw in the code that a stale copy of the *other* party's `public` kept its retired authority trusted, since only the issuing one was compared. All are now.
 
 **Test.** `provision.TestABackupFromInsideARotationTrustsNoRetiredAuthority`.

@@ -1,6 +1,6 @@
 # `offline` was said while a server answered
 
-**Found by** following a tester's lead, and by taking an exception out of [the simulation's](../phone-simulation.md) rules.
+**Found by** following a lead from a model's independent test, and by taking an exception out of [the simulation's](../phone-simulation.md) rules.
 
 **How it showed.** A call whose sign-in hung ended in `offline`, if one earlier connection had failed. So did a short call in a silent region whose first probe of another was broken, as by a sleep.
 
