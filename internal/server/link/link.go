@@ -66,6 +66,7 @@ type Link struct {
 	reads       atomic.Uint64 // how many times the peer has been heard
 	heardAt     atomic.Int64  // the watcher's count of ticks when it last was
 	heardBeside atomic.Bool   // since the watcher's last tick
+	routeClear  atomic.Bool   // the check under way has found no queue on the route
 	suspect     atomic.Bool
 	discounted  atomic.Bool
 	silentAt    atomic.Uint64 // reads+1 when its unread streams were last abandoned

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 )
@@ -98,25 +99,39 @@ func TestARollCallDoesNotPutOffTheOneThatFindsEveryLinkDead(t *testing.T) {
 	}
 }
 
-// A sudden queue holds up the ledger's votes and every link at once, and lets some datagrams through.
-func TestARollCallOfAllLinksGivesUpNoPeerBehindAQueue(t *testing.T) {
+// onlyDatagrams plays 20 links that bring nothing while their datagrams pass. The ledger's votes stall from the fifth tick.
+func onlyDatagrams(t *testing.T, ticks int, routeClear func(i int) bool) []*Link {
 	const tick = 50 * time.Millisecond
 	var troubled bool
 	w, links := unconnected(t, Patience{
 		Tick: tick, Asked: 3 * tick, Idle: time.Hour, Abandon: 4 * tick, Dead: time.Hour, RollCall: time.Hour,
 		Troubled: func() bool { return troubled },
 	}, 20)
-	w.checkRoute = func(*Link) {}
-	for i := range 20 {
+	w.checkRoute = func(l *Link) { l.routeClear.Store(routeClear(slices.Index(links, l))) }
+	for i := range ticks {
 		troubled = i >= 4
 		for _, l := range links {
 			l.HeardBeside()
 		}
 		w.tick(0)
 	}
-	for i, l := range links {
+	return links
+}
+
+// A sudden queue holds up the ledger's votes and every link at once, and lets some datagrams through.
+func TestARollCallOfAllLinksGivesUpNoPeerBehindAQueue(t *testing.T) {
+	for i, l := range onlyDatagrams(t, 20, func(int) bool { return false }) {
 		if l.echo.pings == 0 || l.Silent() {
 			t.Fatalf("link %d had %d pings, and silent is %v", i, l.echo.pings, l.Silent())
+		}
+	}
+}
+
+// A firewall that has lost its state looks like that queue, until a new connection gets through at once.
+func TestLinksBehindAFirewallGetNoPatienceFromASurvey(t *testing.T) {
+	for i, l := range onlyDatagrams(t, 10, func(i int) bool { return i == 0 }) {
+		if l.Silent() != (i == 0) {
+			t.Errorf("link %d: silent is %v", i, l.Silent())
 		}
 	}
 }

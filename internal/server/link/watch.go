@@ -197,7 +197,7 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 		s.checked, r.stuck = true, true
 		w.checkRoute(l)
 	}
-	if s.unanswered >= r.Abandon {
+	if s.unanswered >= r.Abandon || s.unanswered >= overdueShare*r.overdueAfter && w.behindFirewall(l) {
 		if l.silentAt.Store(s.reads + 1); !s.silent {
 			s.silent = true
 			l.tellSilence()
@@ -210,6 +210,12 @@ func (w *Watcher) look(r *round, l *Link, s *silence) {
 	if s.unanswered >= r.Dead+queuedDead || s.unanswered >= r.Dead && (!l.behindQueue() || l.Streams() > 0) {
 		l.sock.Reset()
 	}
+}
+
+// behindFirewall reports whether no link is heard, while this one's route is clear. An open survey's patience is
+// for a queue, and would only have requests sent into a dead connection. It needs w.mu.
+func (w *Watcher) behindFirewall(l *Link) bool {
+	return w.deaf >= sock.StuckAfter && l.routeClear.Load()
 }
 
 // spares reports whether the link is only behind a queue of its own, as far as the watcher can tell. It needs w.mu.
@@ -288,7 +294,8 @@ func (l *Link) Doubt() {
 // CloseIfOvertaken closes a link that was dialled, and whose peer has owed an answer for sock.StuckAfter, if sock.Conn.Overtaken
 // finds its connection dead. A Watcher calls it. It takes up to a second, beside its wait for one of turns, which may be nil.
 func (l *Link) CloseIfOvertaken(ctx context.Context, turns chan struct{}) {
-	if l.sock.Overtaken(ctx, turns) {
+	defer l.routeClear.Store(false)
+	if l.sock.Overtaken(ctx, turns, func() { l.routeClear.Store(true) }) {
 		l.sock.Reset()
 	}
 }

@@ -21,12 +21,19 @@ const (
 // its state, or one of several equal paths has failed. That is so if a new connection to the same address gets through, and the
 // bytes that were sent before it stay unacknowledged. A queue or a cut holds the new connection up too, and
 // a paused peer's kernel acknowledges. The new connection takes one of turns while it is made, unless that is nil.
-func (c *Conn) Overtaken(ctx context.Context, turns chan struct{}) bool {
+// If it gets through too soon for a queue to be holding the old one up, noQueue is called ahead of the verdict.
+func (c *Conn) Overtaken(ctx context.Context, turns chan struct{}, noQueue func()) bool {
 	if c.dialled == "" || !c.stuckFor(StuckAfter/2) {
 		return false
 	}
 	began := time.Now()
-	return c.routeWorks(ctx, turns) && sleep.For(ctx, resendWait) == nil && c.stuckFor(time.Since(began))
+	if !c.routeWorks(ctx, turns) {
+		return false
+	}
+	if time.Since(began) < StuckAfter/2 {
+		noQueue()
+	}
+	return sleep.For(ctx, resendWait) == nil && c.stuckFor(time.Since(began))
 }
 
 func (c *Conn) routeWorks(ctx context.Context, turns chan struct{}) bool {
