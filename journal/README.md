@@ -254,5 +254,6 @@ So are its paths and the names of its tests: older entries come from before the 
 - [bars-and-status](bars-and-status.md): Barring an account, and what status can prove
 - [open-bugs](open-bugs.md): Each open bug and its test
 - [sweep-of-the-fixes](sweep-of-the-fixes.md): The sweep after the round of fixes
+- [workloads-again](workloads-again.md): Every small workload played again, and pairs after one pause
 - [last-timings](last-timings.md): Every target beside its newest figure, and the last runs
 - [earlier-figures](earlier-figures.md): Figures that left the manual

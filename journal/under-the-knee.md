@@ -81,7 +81,7 @@ That delays chunks by a pace of 150 ms. Processors are not the cause, since a ga
 
 `experiments/admission/pairs-after-a-lasting-queue.patch` ignores a shorter pause. We played 1,800 questions a second for 30 s on eight cores, three times each.
 On a quiet host neither code made pairs, and chunks' p99 was 37 to 51 ms. While the host took the cores, in two runs without the patch and one with it, queues lasted for up to 0.3 to 1.8 s, both codes made pairs, and it was 279 to 488 ms.
-No run had only short pauses, which is where the two differ. The patch's test shows that case, and its cost in a lost zone was not measured.
+No run had only short pauses, which is where the two differ. The patch's test shows that case, and its cost in a lost zone was not measured. [A narrower cure](workloads-again.md#pairs-after-one-pause) has since shipped.
 
 ## The tests
 
