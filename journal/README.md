@@ -236,6 +236,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [final-check](final-check.md): Checking every promise on the grown system
 - [relay-tail](relay-tail.md): What waits behind what in a relay
 - [last-sweep](last-sweep.md): The last sweep: workloads, simulations, fuzzing and the scripts of old bugs
+- [finds-again](finds-again.md): The scripts of old bugs, run again
 - [incidents](incidents.md): The runbook's incidents, under load
 - [full-nodes-and-late-refusals](full-nodes-and-late-refusals.md): Full nodes and late refusals
 - [false-priorities](false-priorities.md): False priorities

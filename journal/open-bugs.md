@@ -16,6 +16,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |
 | A slow downlink loses its answer | None. `held.AnAnswerIsKeptWhileItsPhoneIsStillFetchingIt` shows what is mended | [The rest of a fix](full-memories.md), and [an attempt](one-owner-of-repeats.md#known-bugs) |
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
+| One pause on a slow link | **None.** It showed only where starved cores made the link slow | [Traced, and not built](finds-again.md#one-pause-on-a-slow-link) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md), and [an attempt](one-owner-of-repeats.md#known-bugs) |
 | A planned stop loses tokens under way | `ledger.APlannedStopLosesTheTokensThatAreUnderWay` | [Not built](lives-in-the-log.md#tests-that-were-replaced) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases), and [a fix that costs too much](senders-seats.md#the-retry-of-a-dropped-answer) |
