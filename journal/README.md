@@ -233,6 +233,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [full-scale](full-scale.md): The full scale
 - [separate-machines](separate-machines.md): Runs on separate machines
 - [flaky-tests](flaky-tests.md): Tests that failed now and then, and the stages of CI
+- [long-runs-again](long-runs-again.md): The long simulations and the fuzzers, on fresh seeds
 - [final-check](final-check.md): Checking every promise on the grown system
 - [relay-tail](relay-tail.md): What waits behind what in a relay
 - [last-sweep](last-sweep.md): The last sweep: workloads, simulations, fuzzing and the scripts of old bugs

@@ -18,4 +18,4 @@ A copy made outside would outlive a platform that is killed. So a shell inside t
 
 `scripts/gpu/try.py` answered through a real node on a machine with no GPU, where its CUDA probes fail as they should.
 
-**It has not run on a GPU.** We asked eight times in six hours to borrow an H200, and none was free. So each change above rests on what the sandbox lacked, and on tests without a GPU.
+**It has not run on a GPU.** We asked thirteen times in eight hours to borrow an H200, and none was free. So each change above rests on what the sandbox lacked, and on tests without a GPU.
