@@ -41,3 +41,20 @@ With real processes in network namespaces, and a firewall that passed only new c
 - That the simulated network was ready for this. Its dials passed its queues by, so every queue looked like a firewall. They now wait their turn.
 
 The calls to the log are HTTP, and still wait for their own timeouts. No answer needs them for those seconds.
+
+## A survey took the firewall for a queue
+
+A roll call of all links was made to open a survey of the lag, since a sudden queue had cost live nodes their links. Its author repeated the tests of queues. The firewall's story still passed, and only its logged times showed the cost.
+
+Datagrams pass such a firewall, so the open survey gave every dead link patience. In a trace, gateways sent resumes into those links until the check closed them, at 0.9 s. Before, they had given them up at 0.55 s. The spread of the cuts and the phone's pause came on top.
+
+| | Runs | Median, s | Over 1.8 s | Worst, s (the limit is 2) |
+|---|---|---|---|---|
+| No survey at a roll call | 67 | 1.54 | 2 | **2.30**, a failure that was not traced |
+| A survey | 105 | 1.64 | 26 | 1.998 |
+| A survey, whose patience a link loses if no link is heard and its check connects within 100 ms: **ships** | 280 | 1.53 | 0 | 1.643 |
+
+In a queue the check's connection waits too. A draft with the same rule passed 321 more runs of this story, and 1,543 of 1,543 of the long queue's.
+Going back would have failed that one in 8 runs of 221. Opening surveys only among many links would have passed both tests, and left real fleets slow.
+
+A node that is over 100 ms away still gets the survey's patience behind a firewall. The rule has been played only in the simulated network.

@@ -517,3 +517,31 @@ These lose nothing.
 | `admit`'s other tests | They pass a source, which shifts the crowd's random sequence. Seeds, loads and limits are the same |
 | `e2e.TestADayWithoutTheLog` | Its set-up moved into shared functions |
 | `relay.TestARequestGoesOnInLargePieces` | Pieces of 33 KiB, for 17. The sizes are still exact |
+
+## After the census of chance failures
+
+A model that wrote none of them read each change of code or tests from `42fad32b` to `0b1c815a`, and two earlier ones. "Run" means that it broke the product, and saw the new form fail.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestABadBundleIsForgottenOnceAGoodOneHasCome` | It asks for the words, and not the inner error | The test was wrong. As strict for its subject. Run: with the bad bundle remembered, 20 of 20 fail |
+| `TestABranchThatCanGetNoQuorumIsGivenUp` | The logs are levelled before the tail is added | Wrong: it made disks that Raft cannot write. Same assertions. Read only |
+| `TestEveryReplicaHearsEachHeartbeat…`, `TestAProbeThatIsLost…`, the tests of `rig/disk` | Set-up only | Same assertions. Read only |
+| `TestAGatewayWhoseNetworkIsALittleTooNarrow…` | It also counts the chunks in each datagram | Stricter. Run: with pairs off, 3 of 3 fail |
+| `TestPairsHalveTheDatagrams…` | The queue lasts up to 3 s longer, it tries 8 answers for 4, and gaps are rounded to a millisecond | As strict on what pairs do. Run: with pairs off, 3 of 3 fail. It no longer shows that one second of queue brings them, which `TestPairsFollowAQueue…` holds for the rule alone |
+| `TestAnswersInPairsOutliveTheLoss…` | The same longer queue | Same assertions. They trust the gateway's gauge, as before, so it passes with pairs asked for and never drawn |
+| `TestAGatewayBehindALongQueue…` | It wants 10 of an answer's 11 chunks in datagrams, where it wanted 6 datagrams | Wrong once pairs existed, and now stricter. Run: with most chunks on the link, 3 of 3 fail |
+| `TestANewLeaderKnowsEverySeatAndNoPlatformReconnects` | Each platform may make one connection that asks for renewals, if fewer than six do | Wrong once platforms asked by a timer. Any other handshake still fails it, and so does a second fetch. Run: with a fetch every 30 s, 2 of 2 fail. A change of leader that made up to five platforms fetch once would pass |
+| `TestTheLaterOfTwoCallsTakesANamedAnswerOver` | Three calls, and a limit of a second | Stricter. Run: without the look at the storage, 20 of 20 fail |
+| `TestEveryReleasesFoldersOpenWhole`, the interop tests of media | More conditions, and new messages | Stricter. Read only |
+| The node's tests of histories, `TestPairsFollowAQueue…`, `TestServersSayWhichNodesAreTooOld` | New arguments, or a new name in a message | The same |
+
+The new tests of a history's secret, of an upgrade's voters, of a roll call's survey, of a gateway that says `replayed` and of a chat that waits for the storage each fail without their fix.
+
+| Change of behaviour | Tried | Seen |
+|---|---|---|
+| A history opens only with its chat's secret | v0.6's own tests of histories and later turns, with the new rule laid over its node. No released program was run for this | Three passes of three. Every released phone that has histories takes the secret and the history from one turn |
+| A held question outwaits a final refusal | The phone's tests of overload and refusals, three times | Passed. `overload.json` allows 10 s of slack, which is too short for the rule to act. A question that lost its 5 s to something else, such as a slow link, also keeps asking |
+| An upgrade waits for voters | The cold upgrade, the upgrade under load and the five stored deployments, once | Passed. By reading, a shard in life 0 that has lost most of its disks still breaks by itself, so the wait is no trap |
+| A taken-over call ends at once | 40 pairs of calls under one name on one phone, 0.3 to 4.2 s apart | Each later call got the whole answer from one run of the model, with no steering alarm |
+| A roll call opens a survey | The firewall's story | **It slowed recovery from a firewall**, [and is mended](dead-connections.md#a-survey-took-the-firewall-for-a-queue) |
