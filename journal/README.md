@@ -254,7 +254,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of the ledger, the quota and the log cost
 - [trials](trials.md): Showing a failing release, what a count may reveal, and signing a trial
 - [bars-and-status](bars-and-status.md): Barring an account, and what status can prove
-- [operator-check](operator-check.md): A newcomer runs a production fleet by the manual, and names its faults
+- [operator-check](operator-check.md): A model runs a production fleet by the manual, and names its faults
 - [open-bugs](open-bugs.md): Each open bug and its test
 - [sweep-of-the-fixes](sweep-of-the-fixes.md): The sweep after the round of fixes
 - [workloads-again](workloads-again.md): Every small workload played again, and pairs after one pause

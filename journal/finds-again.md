@@ -64,7 +64,7 @@ Each exited with 1.
 
 ## Adapted copies
 
-Each copy exited with 0. A model wrote the changes, and no second reader has checked them.
+Each copy exited with 0. A model wrote the changes, and no other has checked them.
 
 | Script | Exit | What stopped it | The copy |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-# A newcomer runs a fleet by the manual
+# A model runs a fleet by the manual
 
 **The question.** Can someone who has only the README and the operators' pages grow a production fleet, renew it, and name its faults?
 A model that wrote none of the code or the manual tried, with the programs of `42fad32b`. It opened the source only to mend what it had found.
