@@ -18,6 +18,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A queue of 5 s | Script `photo-behind-a-5-s-queue` | [Attempts](bugs/photo-behind-a-5-s-queue.md) |
 | One pause on a slow link | **None.** It showed only where starved cores made the link slow | [Traced, and not built](finds-again.md#one-pause-on-a-slow-link) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md), and [an attempt](one-owner-of-repeats.md#known-bugs) |
+| A question meets the whole fleet's restart | **None.** It showed in one run | [Not traced](workloads-again.md#what-is-left) |
 | A planned stop loses tokens under way | `ledger.APlannedStopLosesTheTokensThatAreUnderWay` | [Not built](lives-in-the-log.md#tests-that-were-replaced) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases), and [a fix that costs too much](senders-seats.md#the-retry-of-a-dropped-answer) |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
@@ -45,7 +46,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | No rotation with half of the machines down | `keys.NoKeyRotatesWhileHalfOfTheMachinesAreDown` | Not tried. A failed `key rotate` was seen once, and the void epoch is from reading |
 | An old folder lacks a new zone | `controller.AnOldConfigPutsAPoolsSeatInAnotherRegion`. None for a new pool | [The rest of a fix](bugs/new-zone-joins-first-region.md) |
 | A leap of the witnesses' clocks | `log.ALogThatRestartsFollowsALeapOfTheWitnessesClocks` | [The rest of a fix](bugs/witness-clocks-leap.md) |
-| The PROXY protocol | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady` | Not tried |
+| The PROXY protocol, and a blocked port | `e2e.AnIssuerBehindTheProxyProtocolSaysThatItIsReady`. None for the port | [Not built](operator-check.md#five-faults-unseen) |
 | Two nodes withhold pongs | `link.TwoPeersPutOffTheNewsOfADeadMajority` | [The rest of a fix](bugs/one-node-hides-a-dead-majority.md) |
 | A retired authority evicts a seat | `gateway.ASoundSeatIsJudgedDownWhileTwoGatewaysLinkAgain`, which closes the links itself, and shows the verdict and not the eviction | [The rest of a fix](bugs/retired-authority-evicts-seats.md) |
 | A seat that is going off shift | `plan.ARolloutRestartsASeatThatIsGoingOffShift` | [The cost of a fix](logged-orders.md) |
