@@ -19,6 +19,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | One pause on a slow link | **None.** It showed only where starved cores made the link slow | [Traced, and not built](finds-again.md#one-pause-on-a-slow-link) |
 | Copies of an upload behind a bought relay | `scenario.ASlowUploadIsCopiedUntilItsNodeIsHeard` | [The rest of a fix](bugs/slow-upload-copied-behind-nginx.md), and [an attempt](one-owner-of-repeats.md#known-bugs) |
 | A question meets the whole fleet's restart | **None.** It showed in one run | [Not traced](workloads-again.md#what-is-left) |
+| A rollout is taken for a wrong release | **None.** It showed once, while no token could be spent | [Not traced](promise-check-lives.md#the-run-that-failed) |
 | A planned stop loses tokens under way | `ledger.APlannedStopLosesTheTokensThatAreUnderWay` | [Not built](lives-in-the-log.md#tests-that-were-replaced) |
 | A dropped answer's retry | `scenario.TheRetryOfAnAnswerThatWasReadAndDroppedDrawsAgain`. None for macOS, for want of a Mac | [Proof, but not for macOS](unnamed-chats.md#the-smaller-cases), and [a fix that costs too much](senders-seats.md#the-retry-of-a-dropped-answer) |
 | A node falls behind | `gateway.ARelaySeesANodeFallOverAStepBehind` | [Proof, for today's format](strides.md#a-margin-for-each-answer) |
@@ -29,6 +30,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | An overdraft meets a dead seat | `simulation.AChatSpendsItsOnlyRedrawOnADeadSeatThatIsStillListed` | [The simulation](phone-simulation.md), and [a proof for the draw](one-owner-of-repeats.md#known-bugs) |
 | A kept connection hides that a phone is offline | None. `scenario.APausedRelayIsAwaitedWhileOthersRefuse` is an ordinary test of the case that looks the same | [Proof](one-owner-of-repeats.md#known-bugs) |
 | The instant of a pool's death | `scenario.AQuestionSpendsRedrawsInADeadPoolWhoseGatewaysBlameEachSeat` | [Attempt, and a proof for the first redraw](stranded-phones.md#the-instant-of-a-pools-death) |
+| A stalled machine's idle seats | **None.** The promise check measured it | [An attempt, and its cost](promise-check-lives.md#what-it-found) |
 | A cold start | `world.ASlowColdStartCostsOverOnePhoneInTenARedraw` | [Traced](judged-once.md#what-stays-open), and [an attempt](stranded-phones.md#a-cold-start) |
 | Late failures | `world.AQuestionFromTheOnsetOfAShortageFailsLate`, `question.ACrowdWaitsAtRelaysThatCanBarelyResetIt`. None for a late place, which only [drills with short deadlines](one-bucket.md#on-32-quiet-cores) have shown | [Attempts](judged-once.md#pools), and [another](bugs/hedges-keep-relays-behind.md) |
 | Long waits on shared cores | **None** in Go. `workloads/knee.json` fails at `one_machine`, and missed the wait in two runs of three | [Partly cured](under-the-knee.md#the-result) |

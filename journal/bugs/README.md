@@ -152,6 +152,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [fork-signed-before-blind-witnesses](fork-signed-before-blind-witnesses.md): With no witness that shows its branch, two lost disks can make the log sign a fork
 - [former-node-cannot-be-dialled](former-node-cannot-be-dialled.md): A short cut in a rollout broke every answer of the former node
 - [former-witness-loses-its-authority](former-witness-loses-its-authority.md): Replacing a witness still stalled the log, with no restart
+- [fourth-break-raises-alarm](fourth-break-raises-alarm.md): The wait after a fourth break was called steering
 - [frozen-neighbour-hangs-ask](frozen-neighbour-hangs-ask.md): A paused process that shared the folder hung the others
 - [full-disk-burns-a-batch-each-run](full-disk-burns-a-batch-each-run.md): On a full disk, each run of `blindlot ask` lost a batch
 - [full-disk-burns-quota](full-disk-burns-quota.md): A full disk burnt the day's quota

@@ -14,7 +14,7 @@ A final refusal exists to make a failure quick. For a question that has already 
 | A question that has waited 5 s keeps asking, for half of its time | Built first. The script in which a question returns from a booking of 20 s, and is then told to give up, failed |
 | **The same, and for at most 20 s** | Shipped. The test, unchanged, passed 900 runs of 900 |
 
-**Cost.** In a lasting shortage, a question from its first seconds that has a long deadline can fail after 20 s, where it failed after 11. It asks every one to four seconds meanwhile. One with a deadline of under 13 s behaves as before.
+**Cost.** In a lasting shortage, a question from its first seconds that has a long deadline can fail after 20 s or more, where it failed after 11. It asks every one to four seconds meanwhile. One with a deadline of under 13 s behaves as before.
 
 **What stays.** A burst that is over 20 s of work still loses questions, and so does a shorter one if their deadlines are 30 s or less.
 

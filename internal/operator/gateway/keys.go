@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -48,6 +50,8 @@ type keySet struct {
 	held     *keyring.Set[*ohttp.PrivateKey]
 	byID     [256]*ohttp.PrivateKey
 	tokens   map[token.KeyID]tokenKey
+	// lost says that every shard of the region has had a break since the token key in use began, so no token can be spent.
+	lost bool
 }
 
 type tokenKey struct {
@@ -102,6 +106,10 @@ func (k *keys) load(m *manifest.Manifest, held *keyring.Set[*ohttp.PrivateKey]) 
 		} else if epoch, open := homes.Find(homes.Epochs(m), manifest.Tokens, listed.Epoch); open {
 			epoch.Shards = epoch.Homes.Shards(k.home)
 			set.tokens[key.ID()] = tokenKey{ifma.TokenKey(key), &epoch.LedgerEpoch, epoch.Homes}
+			if listed.Epoch == m.Token.Epoch {
+				record := lives.In(m)
+				set.lost = len(epoch.Shards) > 0 && !slices.ContainsFunc(epoch.Shards, func(shard uint16) bool { return record.Of(m, shard).First <= listed.Epoch })
+			}
 		}
 	}
 	return set

@@ -85,3 +85,26 @@ func TestAnOutageOfTheLedgerOrTheIssuersBlamesNeitherSteeringNorTheSignal(t *tes
 		})
 	}
 }
+
+func TestTheWaitAfterAFourthBreakIsNotCalledSteering(t *testing.T) {
+	fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
+		phone := f.NewPhone(fleet.PhoneOptions{})
+		for range 4 {
+			phone.MustAsk()
+			for _, m := range f.Machines(mtls.Ledger) {
+				m.Kill()
+			}
+			for _, m := range f.Machines(mtls.Ledger) {
+				m.Start()
+			}
+			time.Sleep(15 * time.Second)
+		}
+		for n := range 12 {
+			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+			_, err := phone.Ask(ctx, sharedApps["new chats"](n))
+			if cancel(); call.CodeOf(err) != call.Unavailable {
+				t.Errorf("question %d: %v", n, err)
+			}
+		}
+	})
+}
