@@ -66,7 +66,7 @@ Each series had a fresh guest of 32 EPYC cores with nothing else on it, but its 
 
 ### Chats through a model, at `d61206fd`
 
-`cut.py bin/blindlot-drill model 8 55 --probes 0.5`, and `--programs` for old. No question failed. "Wait" is the seconds for which the guest's cores waited for the host's.
+`cut.py bin/blindlot-drill model 8 55 --probes 0.5`, and `--programs` for old. No question failed in a run that reported. "Wait" is the seconds for which the guest's cores waited for the host's.
 
 | Series | Version | Wait | Median | Warm, local | Later turn, cellular | Chunk | Control | CPU |
 |---|---|---|---|---|---|---|---|---|
@@ -76,6 +76,13 @@ Each series had a fresh guest of 32 EPYC cores with nothing else on it, but its 
 | 1 | New | 321 | 18 | 32 | 50 | 200 | 11 | 18.6 |
 | 1 | Old | 98 | 79 | 107 | 124 | 181 | 11 | 64.2 |
 | 1 | New | 11 | 12 | 19 | 43 | 187 | 5.3 | 15.1 |
+| 2 | Old | 8 | 79 | 94 | 122 | 170 | 4.2 | 65.0 |
+| 2 | New | 0.6 | 11 | 14 | 42 | 187 | 3.3 | 14.2 |
+| 2 | Old | 4 | 79 | 94 | 127 | 170 | 4.0 | 62.5 |
+| 2 | New | 0.8 | 12 | 16 | 41 | 186 | 3.6 | 14.9 |
+
+We ran the second series because the first one's host was contended. Its third pair gave no report: both versions passed the 135 s that we allowed a run. The others took 82 to 156 s, and we did not trace that spread.
+The medians of all five are 19, 43 and 15.1 for new, and 107, 127 and 64.4 for old. `2f2ba9f0`, which changes what a gateway says after the ledger has lost a key, came later and was not timed.
 
 Before the last fixes, on a quiet host, new had 15, 41 and 14.4 ms of CPU, and old 93, 124 and 65.0.
 
