@@ -92,6 +92,8 @@ Each test therefore got runs in inverse proportion to the root of its cost, up t
 | `link.TestAProbeThatIsLostIsSentAgainBeforeTheLinkIsChecked` | 12 of 800 | By our reading, the peer's delayed acknowledgement of the handshake came among the probes. It is now sent at once | 0 of 800 |
 | `disk.TestPowerLossKeepsOnlySyncedWrites` | 3 of 81 | By our reading, another program's new mount namespace kept a copy of the mount, so the dead file system was mounted again. The tests now have a namespace of their own | |
 | `transport.TestOverloadIsAStandardRefusal` | 4 of 4,800 | The refusal was right, but was not the pushed one. Not traced | Unchanged |
-| Two tests of `mobile`, in real time | Once each | At the lowest priority they took 26 and 72 s, where they need under one, and met limits of 10 and 60 s. Not traced further | Unchanged |
+| Two tests of `mobile`, and two of the monitor, in real time | Once or twice each | At the lowest priority they took 3 to 72 s, where they need under one, and met limits of 3, 10 and 60 s. Not traced further | Unchanged |
 
-Together the first five would have failed two runs of CI in five.
+Together the first five would have failed two runs of CI in five. Three of the gateway's tests [failed by chance too](workloads-again.md), one of them by the product's fault.
+
+The census made over 360,000 runs. **It leaves the costly tests almost unseen:** those of 2 to 10 s had a handful of runs each, and those above about two. It left out the race detector, `e2e`, `interop` and the drills.
