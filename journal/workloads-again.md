@@ -1,7 +1,7 @@
 # Every small workload, played again
 
 We played the 34 workloads that have a `small` scale and that CI leaves out, other than `knee.json`. None was changed.
-**No run broke a promise or gave a wrong answer. 25 passed at once, and 9 failed.** Five of those passed a second run. `empty-wallets`, `mobile` and `slow-seats` have not passed, and `busy-devices` passes only in some runs.
+**No run broke a promise or gave a wrong answer. 25 passed at once, and 9 failed.** Five of those passed a second run. `mobile` and `slow-seats` passed only [on quiet cores](#on-quiet-cores). `empty-wallets` has not passed, and `busy-devices` passes only in some runs.
 
 ## How they ran
 
@@ -63,6 +63,11 @@ A control's figure is its p99. Targets of attacks fail by design, and count in n
 | `wrong-clocks` | A; shared | Passed |
 | `wrong-disks` | A; shared | **Failed:** the generator shed 194 questions after the cluster's restart. Its rows held |
 | | B; 4 | Passed, with no failed question |
+
+### On quiet cores
+
+`mobile`, `chats` and `slow-seats` then ran once each on `2f2ba9f0`, with eight cores of their own, at a load of under 50. All passed, and their controls' p99 was under 3 ms, where it had been 4 to 2,902.
+`mobile` had 77.6 ms of 90 and 140 of 150, and missed one stretch goal. `slow-seats` had 10.5 ms of 50 before its fault, then 0.97 times that, and no redraw.
 
 ### A stalled disk
 
