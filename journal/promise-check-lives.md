@@ -8,7 +8,41 @@ A model that had written none of the product listed the promises, recorded what 
 
 ## Result
 
-**On `d61206fd`, none of the five promises was broken in 43,141 calls. Six of seven runs passed, and Regions failed.** It was not played again.
+**On `6023e6dd`, after the last fix, all seven runs passed: none of the 78 rules was broken in 45,174 calls.** But one rule had been weakened, and **Seats fails its first form**: a machine went silent after a stall, and its two seats were never both out in the 5.5 s that this lasted. That bug is [listed](#what-it-found).
+A second model, which had written neither the product nor the checker, played the check once, with the new seed 106091. It took 642 s on six cores. All 58 spoilt records were caught.
+
+| Run | Calls | Faults | Outcome |
+|---|---|---|---|
+| Faults | 13,363 | 57 | Two answers broke, each with its own node |
+| Regions | 8,933 | 36, with no fourth break | Four answers broke, each with its own machine |
+| Breaks | 5,030 | 6 | No call failed. The slowest waits were 7.4, 15.5 and 5.0 s, against 10, 20 and 10 |
+| Seats | 11,187 | 7 | No call failed. Silent seats were out in 0.7 to 0.9 s. After a stall they took 1.6 s, 2.2 s, and once over 5.5 |
+| Overload | 4,573 | 4, with the surge | 1,921 of the surge's 4,071 were answered. The rest ended in `busy`, the slowest after 27 s |
+| The same with llama.cpp | 236 | 4, with the surge | 62 of 230 were answered. The slowest `busy` took 45 s |
+| Pairs | 1,852 | Gateways run in fits | No call failed. An answer's middle took 91 ms before, and 242 after |
+
+[The earlier check's table](#the-check-before-the-last-fix) says what each run is.
+
+### The fourth break again
+
+Beside it, on six other cores, Regions was played once with the seed that [had failed](#the-run-that-failed). It met the four breaks again, and **broke no rule in 7,676 calls.** All 35 spoilt records were caught.
+
+Before either run the checker got one exception, which is the manual's: from a fourth break with hourly keys, a call may end in `unavailable` or `busy`. Both the kills and the log must show four breaks.
+Every rule of safety and of blame stayed. With that exception the earlier record still breaks the same three rules.
+
+| After the fourth break | `d61206fd` | With [the fix](bugs/fourth-break-raises-alarm.md) |
+|---|---|---|
+| Ended in `steering-suspected` | 123 | 0 |
+| Ended in `untrusted-node` | 1 | 0. Nothing was changed for it, so it stays listed |
+| Calls that paid a redraw | 470 | **339** |
+
+- 2,488 calls ended in `unavailable`. One ended in `interrupted`, beside a fault of its own machine.
+- **The wait still costs redraws.** 330 of the 340 came straight after `ledger-unavailable`. The rule on redraws judges only calls that are 70 s from any fault, so it did not see them.
+- 1,743 errors said only that "the gateway could not pass the question on". That is how a phone words the refusal of room, and it does not name the ledger.
+
+## The check before the last fix
+
+**On `d61206fd`, none of the five promises was broken in 43,141 calls. Six of seven runs passed, and Regions failed.** It was played again only after a fix.
 The check took 671 s on six cores of one machine, with the new seed 302644, while other tests ran on all cores.
 
 | Run | Calls | Faults | Outcome |
@@ -23,15 +57,15 @@ The check took 671 s on six cores of one machine, with the new seed 302644, whil
 
 ### The run that failed
 
-The random schedule killed every ledger replica four times in two minutes. After the fourth, 2,328 calls failed, which was nearly all. The manual says that a fourth break can wait out the hour, and the checker's rules make no such exception.
+The random schedule killed every ledger replica four times in two minutes. After the fourth, 2,328 calls failed, which was nearly all. The manual says that a fourth break can wait out the hour, and the checker's rules made no such exception.
 No rule was broken in the 4,926 calls that had ended before it. The manual had not said what else came with it:
 
-- 123 calls ended in `steering-suspected`, and at least one paid a redraw, though no seat was at fault.
+- 123 calls ended in `steering-suspected`, and 470 paid a redraw, though no seat was at fault.
 - One question had used its four tokens when a rollout replaced its node, and ended in `untrusted-node`, with the cause `wrong-release`. Refusing is safe, but that blames a sound fleet. It was not traced.
 
 ## By promise
 
-Each count is of cases in the seven runs. None was broken, except where that is said.
+Each count is of cases in the seven runs on `d61206fd`. None was broken, except where that is said.
 
 | Promise | Checked how | Cases |
 |---|---|---|
@@ -83,7 +117,7 @@ Not each of the 78 rules has a spoilt record.
 | The threat model said that phones do not check that a chip is logged | They [now do](logged-chips.md) | Corrected |
 | One answer broke after a pause of 5.1 s, where 6 are promised | Not traced to the end. For six seconds after the pause the phones' one process began a tenth of its calls, and another on those cores stalled, while servers answered the bare phone within 0.6 s | Open. In the records' 19 other pauses of 3 to 5 s none broke for that, nor did any of 701 in twelve pauses of 5.8 s |
 
-## Runs before the final one
+## Earlier runs
 
 | Commit | Run | Outcome |
 |---|---|---|
@@ -93,7 +127,7 @@ Not each of the 78 rules has a spoilt record.
 | `b41d4b14` | Faults and Breaks with five replicas, and with three: 35,441 calls | Three **failed**: one on the second find, and two by the checker's own faults |
 | `6069131e` | All seven | Pairs **failed**, since it brought no pairs. Faults listed the last find |
 
-The checker and its runs were changed after failures, as follows. No second reader has checked those changes.
+The checker and its runs were changed after failures, as follows.
 
 | Was | Why it was wrong | Is |
 |---|---|---|
@@ -103,6 +137,17 @@ The checker and its runs were changed after failures, as follows. No second read
 | A draw fits one of the last four manifests | Six can pass between a draw and its seal | It fits the device's own view at the draw, unless its app was killed before it had accepted that view |
 | Three breaks make three keys | A shard that is left out has no tokens to lose | One key for each break of a shard in use |
 | Short pauses of the gateways bring pairs | They [no longer do](under-the-knee.md) | Twenty in a row |
+
+The second model checked those six changes, in that order, against the manual and the records that were kept. **Three are as strict as before, and three are not.**
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+|---|---|---|
+| Gaps | Yes. Even without pairs the first gap is 262 ms, which is well over a pace | For later gaps it is stricter: the 90th percentile, where it was the median. The first gap's limit is looser, by 145 ms. Pairs added 152 ms to that gap, which is one pace |
+| llama.cpp | In its load, which could not fall, and in its order of keys. Not in its deadline | **No.** The longer deadline was not needed: one run with today's answers and 30 s broke no rule in 206 calls, and its slowest `busy` took 15 s. Answers of 15 s are no longer tried |
+| After a stall | **No** | **No.** A silence lasts 5.5 s, so the rule cannot fail for a seat whose first question comes over a second into it. The old rule fails on `d61206fd`, at 6.7 s against 4.5. It fails on `6023e6dd` too |
+| Draws | Yes. The call in question drew at entry 36, where its seat was live, and sealed at 42 | Yes. It allows two views where it allowed four, and covers paid draws too. It relies on the phone's report of its view |
+| Keys | Yes. In that record the third break was of a shard that the key in use had left out | Yes. It wants the exact key after each break |
+| Pairs | Yes. The run brought no pairs, so it tested nothing | Yes. The limits are the same, and a run without pairs still fails |
 
 "A later turn starts at its chat's seat" covers named chats, and the senders' rules cover the others.
 
