@@ -57,6 +57,9 @@ On busy cores SmolLM2 wrote 5 a second, which is under one a tick and leaves not
 A second try used the model cut to one layer, in 16 bits and in 8. With one thread, neither version's node had ended its start-up after three and a half minutes, or so it seemed.
 The server's list of slots later showed one question after another, each cancelled after about 85 tokens. The node had long been up: those were `blindlot up`'s own, which gave a model 3 s for its first word, and got none. A model that reasons for longer would have been held up likewise. The node's sign of life now does, and that fleet starts and answers.
 **The rows of llama.cpp are still unmeasured at that pace.**
+We blamed the busy cores, and that was wrong. On a guest of its own, with the case's one thread, the model still wrote 4 to 6 tokens a second. In three runs of `llama:1` on `8d4088b7`, in turn with v0.6,
+the node took 156, 171 and 273 ms against 127, 125 and 236, and the phone got 803, 806 and 1,061 bytes a token against 791, 789 and 1,055. **So a stream that slow gains nothing, and costs the node a fifth to a third more.**
+The host was contended in the third pair. With one stream, the gateway's and the relay's figures were lost in their idle work.
 
 ## Sizes
 

@@ -15,7 +15,7 @@ A target is **met** only if every run of its newest series met it. A source of "
 | No further inference, and a dropped message is still caught | 0 | Met | [one-inference](one-inference.md) | |
 | 2,000 streams and a pause of 4 s: none breaks | 0 in three runs. Old: 111; 12; 120 | Met | [earlier-figures](earlier-figures.md#a-models-answer) | |
 | The phone's CPU: half | Go 0.83, the proxy 0.62, Python 0.63, npm 0.77 | Missed | The same | Waking at each tick |
-| The same figures for llama.cpp at 50 tokens a second | **Not measured** | | [answers-by-the-tick](answers-by-the-tick.md) | The model wrote 5 a second on busy cores. We did not try a quiet guest |
+| The same figures for llama.cpp at 50 tokens a second | **Not measured** | | [answers-by-the-tick](answers-by-the-tick.md) | The model wrote 5 a second, also on a quiet guest. At that pace nothing is gained |
 | llama.cpp's later turns, every slot busy: 1.1 times the bare server's | The mean is level. The slowest of four takes 1.3 times, or 2 with no spare slot. Single runs | Met on average only | [one-inference](one-inference.md#llamacpp) | A burst's prompts reach the server one after another |
 | GPUs 80% used at a p99 of 250 ms | 82% at 223 ms. With small steps, 80% at 246 | Met in simulation | [filling-the-gpus](filling-the-gpus.md) | vLLM plans a step ahead |
 | 95% at 1 s | 97% at 340 to 430 ms | Met in simulation | The same | |
