@@ -43,6 +43,7 @@ func TestEveryReleasesFoldersOpenWhole(t *testing.T) {
 		{"68e117b", "2027-01-08T13:09:00Z", 4, 48, true},
 		{"dd575e06", "2027-01-09T08:48:00Z", 4, 48, true},
 		{"3c689641", "2027-01-10T04:22:00Z", 4, 48, true},
+		{"a3474708", "2027-01-10T20:35:00Z", 4, 48, true},
 	} {
 		t.Run(c.folder, func(t *testing.T) {
 			calendar := newCalendar(t) // before the turn, so that only the first compiles
