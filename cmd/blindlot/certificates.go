@@ -62,8 +62,6 @@ func runRenew(ctx context.Context, args []string) error {
 
 // publishCertificates goes on after a failure, so that one party's bad list keeps no other's certificates back.
 func publishCertificates(ctx context.Context, f provision.Folder, op *api.Operator) (failures error) {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
 	missing := 0
 	for _, p := range []provision.Party{provision.Operator, provision.Relays} {
 		list, err := os.ReadFile(f.Certificates(p))
@@ -74,7 +72,9 @@ func publishCertificates(ctx context.Context, f provision.Folder, op *api.Operat
 		}
 		var published renewal.Published
 		if err == nil {
+			ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 			published, err = renewal.Publish(ctx, op.Identity, op.Config.Logs, list)
+			cancel()
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", f.Certificates(p), err))

@@ -27,9 +27,9 @@ func runTopologyAdd(_ context.Context, args []string) error {
 	fs := newFlags("topology add")
 	var g topology.Growth
 	file := fs.String("topology", "", "the topology `file`, which is rewritten")
-	dir := fs.String("dir", "", "any party's `folder`, whose public files say which seats were ever certified")
+	dir := fs.String("dir", "", "any party's `folder`, whose public files say which seats and names were ever certified")
 	list := fs.String("hosts", "", "the new machines' `hosts`")
-	listFile := fs.String("hosts-file", "", "a `file` with a line \"HOST [ZONE [CHIP]]\" for each")
+	listFile := fs.String("hosts-file", "", "a `file` with a line \"HOST [ZONE [CHIP]] [admin_host=ADDR] [listen_host=ADDR]\" for each")
 	role := fs.String("role", string(mtls.Platform), "their `role`: platform, gateway, issuer or relay")
 	fs.StringVar(&g.Pool, "pool", "", "the `name` of the pool that they join, or whose region they join, if the fleet has several")
 	fs.IntVar(&g.SeatsEach, "seats-each", 1, "the `number` of seats on each platform")
@@ -48,6 +48,9 @@ func runTopologyAdd(_ context.Context, args []string) error {
 		return err
 	}
 	if g.FirstSeat, err = provision.NextSeat(provision.Folder(*dir)); err != nil {
+		return err
+	}
+	if g.Taken, err = provision.RegisteredNames(provision.Folder(*dir)); err != nil {
 		return err
 	}
 	added, err := t.Grow(g)

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +18,9 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
+
+// publicCertFile holds the certificate and key of a machine's public port, if its party issues them.
+const publicCertFile = "public.pem"
 
 const defaultCertificateLife = 90 * 24 * time.Hour
 
@@ -44,11 +46,11 @@ type certifier struct {
 	authorityFiles map[Party][]byte
 	// certificates are those just made for machines, in PEM, and newKeys the machines that got a key with one.
 	certificates []byte
-	newKeys      map[string]bool
+	newKeys      []string
 }
 
 func (j *job) certifier() *certifier {
-	c := &certifier{job: j, life: j.certificateLife(), authorityFiles: map[Party][]byte{}, newKeys: map[string]bool{}}
+	c := &certifier{job: j, life: j.certificateLife(), authorityFiles: map[Party][]byte{}}
 	if j.party == Operator || j.party == Relays {
 		c.register = j.updateRegister()
 	}
@@ -74,6 +76,9 @@ func (c *certifier) certify(path string, fits func(*x509.Certificate) bool, issu
 	pair := c.existing(path)
 	old, err := tls.X509KeyPair(pair, pair)
 	keepsKey := err == nil && !c.opts.NewKeys && fits(old.Leaf) && old.Leaf.CheckSignatureFrom(c.cert) == nil
+	if keepsKey {
+		c.keptKeys[path] = old.Leaf
+	}
 	var cert, key []byte
 	switch {
 	case !keepsKey:
@@ -89,20 +94,16 @@ func (c *certifier) certify(path string, fits func(*x509.Certificate) bool, issu
 	if machine, found := strings.CutPrefix(filepath.ToSlash(path), "machines/"); found {
 		c.certificates = append(c.certificates, cert...)
 		if machine, _, _ = strings.Cut(machine, "/"); !keepsKey {
-			c.newKeys[machine] = true
+			c.newKeys = append(c.newKeys, machine)
 		}
 	}
 }
 
 // listRenewals writes the party's public list of certificates. It refuses if a machine lacks the key of one, and so could not use it.
 func (c *certifier) listRenewals() {
-	if names := slices.Sorted(maps.Keys(c.newKeys)); len(names) > 0 {
-		const most = 10
-		if len(names) > most {
-			names = append(names[:most], fmt.Sprintf("and %d more", len(names)-most))
-		}
+	if c.newKeys != nil {
 		c.check(fmt.Errorf(`nothing was changed, since these machines need new keys: %s. Restore %s from a backup, or run "provision machines" and copy their folders. Then renew`,
-			strings.Join(names, ", "), c.folder.Path("machines")))
+			listOf(c.newKeys), c.folder.Path("machines")))
 	}
 	if c.party == Operator || c.party == Relays {
 		c.write(publicFile(c.party, certificatesFile), c.certificates)
@@ -185,8 +186,8 @@ func (c *certifier) publicTLS(m topology.Machine) serve.PublicTLS {
 	fits := func(cert *x509.Certificate) bool {
 		return !slices.ContainsFunc(hosts, func(host string) bool { return cert.VerifyHostname(host) != nil })
 	}
-	c.certify(machineFile(m.Name, "public.pem"), fits, func() ([]byte, []byte, error) { return c.authority.IssuePublic(hosts, c.life) })
-	return serve.PublicTLS{Listen: m.Bound().PublicAddr(), Cert: "public.pem", Key: "public.pem"}
+	c.certify(machineFile(m.Name, publicCertFile), fits, func() ([]byte, []byte, error) { return c.authority.IssuePublic(hosts, c.life) })
+	return serve.PublicTLS{Listen: m.Bound().PublicAddr(), Cert: publicCertFile, Key: publicCertFile}
 }
 
 // publicRoots returns the authorities of these public machines, or nothing if the system's

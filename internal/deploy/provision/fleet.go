@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -23,8 +24,8 @@ type InForce struct {
 	DigestChecks manifest.DigestChecks
 	// Homes has the shards of each open epoch, by region.
 	Homes []homes.Home
-	// Serving are the seats that are live or draining, and Approved those in any pool's roster.
-	Serving, Approved manifest.Roster
+	// Serving are the seats that are live or draining, and Approved those in any pool's roster. Retired are out for good.
+	Serving, Approved, Retired manifest.Roster
 }
 
 // InForceAt returns what a view says.
@@ -40,7 +41,7 @@ func InForceAt(s *view.Snapshot) (InForce, error) {
 			serving = append(serving, attest.Seat(seat))
 		}
 	}
-	f.Serving = manifest.NewRoster(serving...)
+	f.Serving, f.Retired = manifest.NewRoster(serving...), memo.Retired(m)
 	if m.Approval == nil {
 		return f, nil
 	}

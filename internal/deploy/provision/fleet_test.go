@@ -245,9 +245,11 @@ func TestAnOldBackupHandsOutNoRetiredKey(t *testing.T) {
 func TestABackupFromInsideARotationTrustsNoRetiredAuthority(t *testing.T) {
 	f, top := provisioned(t)
 	first, _ := following(t, f).Fleet()
-	must(t, errors.Join(Advance(f, top, Relays, TLSAuthority, Introduce, fleetOf(first)), Advance(f, top, Relays, TLSAuthority, Activate, fleetOf(first))))
+	must(t, Advance(f, top, Relays, TLSAuthority, Introduce, fleetOf(first)))
+	both := following(t, f)
+	must(t, Advance(f, top, Relays, TLSAuthority, Activate, both))
 	old := copyOf(t, f)
-	must(t, Advance(f, top, Relays, TLSAuthority, Retire, fleetOf(first)))
+	must(t, Advance(f, top, Relays, TLSAuthority, Retire, both))
 	fleet, _ := following(t, f).Fleet()
 	fleet.Earlier = []*trustroot.Root{&first.Root}
 	refuses(t, old, "provision retire --key tls", func() error { return Machines(old, top, Relays, fleetOf(fleet)) })

@@ -97,10 +97,8 @@ func (c *certifier) config(m topology.Machine) any {
 			DailyQuota: c.topology.DailyQuota, Mirror: follow, Ledger: c.ledgerClient(m), Deputy: c.deputy(m), RegionZones: c.regionZones(m),
 		}
 	case mtls.Ledger:
-		c.checkReplicaHost(m, uint64(m.Generation))
 		return ledger.Config{Config: base, Shard: c.shard(m.Shard), Generation: m.Generation, DigestKeys: c.digestKeys(m), Mirror: follow}
 	case mtls.Log:
-		c.checkReplicaHost(m, logGeneration(m))
 		c.writeJSON(machineFile(m.Name, serve.AdditionsFile), controller.Naming{NamesKey: c.give(m, NamesKeyFile, c.namesKey)})
 		return controller.Config{Config: c.log(m, base), Controller: c.policy(follow.TrustRoot)}
 	default:

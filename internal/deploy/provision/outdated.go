@@ -31,6 +31,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	if err != nil {
 		j.checkFirstRegion(j.provisionedFirstRegion())
 		j.checkMachines()
+		j.checkKeptKeys()
 		j.uncompared("no relay shows a running fleet", err)
 		return
 	}
@@ -50,6 +51,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	j.checkOpenShards(fleet.Homes)
 	j.checkMachines()
 	j.checkWitnessAuthorities()
+	j.checkKeptKeys()
 	logged := fleet.digestKeys()
 	if j.party != Operator || mends == DigestKey || len(logged) == 0 {
 		return
@@ -89,16 +91,24 @@ func overlaps[K comparable](keys, inForce []K) bool {
 }
 
 // checkSeats refuses a list of certified seats that lacks one in service, or an approved one that would be given a second key.
+// It also refuses a topology that drops a seat which has not been retired.
 func (j *job) checkSeats(fleet InForce) {
 	if j.party != Hardware && j.party != Operator {
 		return
 	}
 	certified, known := j.seatCertificates(j.existing(publicFile(Hardware, seatsFile))), fleet.Serving.Seats()
+	listed := map[attest.Seat]bool{}
 	for _, m := range j.topology.With(mtls.Platform) {
 		for _, number := range m.Seats {
-			if seat := attest.Seat(number); fleet.Approved.Has(seat) {
+			seat := attest.Seat(number)
+			if listed[seat] = true; fleet.Approved.Has(seat) {
 				known = append(known, seat)
 			}
+		}
+	}
+	for _, seat := range fleet.Serving.With(fleet.Approved).Seats() {
+		if _, found := certified[seat]; found && j.party == Operator && !listed[seat] && !fleet.Retired.Has(seat) {
+			j.check(fmt.Errorf(`nothing was changed, since the topology lacks seat %d, which is approved or in service. Use the newest. To remove its platform, run "seat retire" first`, seat))
 		}
 	}
 	for _, seat := range known {

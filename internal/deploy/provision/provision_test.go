@@ -128,7 +128,7 @@ func TestRerunChangesOnlyWhatItMust(t *testing.T) {
 		if strings.HasPrefix(path, "machines/ledger-") && filepath.Base(path) == "operator-ca.pem" && bytes.HasPrefix(grown[path], first["machines/log-1/operator-ca.pem"]) {
 			continue // only the list of machines that follows the authorities has changed
 		}
-		if !slices.Contains([]string{configFile, seatsFile, registerFile, replicasFile, "operator.json"}, filepath.Base(path)) && path != "machines/platform-4/tls.pem" {
+		if !slices.Contains([]string{configFile, seatsFile, registerFile, placesFile, replicasFile, "operator.json"}, filepath.Base(path)) && path != "machines/platform-4/tls.pem" {
 			t.Errorf("growing changed %s", path)
 		}
 	}

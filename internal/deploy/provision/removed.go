@@ -52,6 +52,17 @@ func (j *job) copyOfRegister(p Party) register {
 	return r
 }
 
+// RegisteredNames returns the name of every machine that was ever certified, by a folder's copies of the registers.
+func RegisteredNames(f Folder) (names []string, err error) {
+	j := &job{folder: f}
+	for _, p := range []Party{Operator, Relays} {
+		for key := range j.decodeRegister(p, j.existing(publicFile(p, registerFile))) {
+			names = append(names, peerOfKey(key).Name)
+		}
+	}
+	return names, j.err
+}
+
 // registers returns the party's register as it is, and as the topology makes it.
 func (j *job) registers() (before, r register) {
 	r = j.decodeRegister(j.party, j.record(registerFile))
@@ -90,6 +101,8 @@ func (j *job) updateRegister() register {
 	for _, key := range slices.Sorted(maps.Keys(r)) {
 		_, name, _ := strings.Cut(key, "/")
 		switch was, is := before[key].removed(), r[key].removed(); {
+		case j.opts.RenewAll && is && !was:
+			j.check(fmt.Errorf(`nothing was changed, since the topology lacks %s, and a renewal removes nothing. Use the newest, or run "provision machines" first`, name))
 		case was && !is:
 			j.note(fmt.Sprintf("%s was removed earlier. It comes back with a new key, and its old certificates stay refused", name))
 		case is && !was:
@@ -97,6 +110,7 @@ func (j *job) updateRegister() register {
 		}
 	}
 	j.writeJSON(publicFile(j.party, registerFile), r)
+	j.recordPlaces(r)
 	return r
 }
 

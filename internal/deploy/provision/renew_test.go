@@ -3,13 +3,18 @@ package provision
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/renewal"
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 func TestARenewalKeepsEachKeyAndLeavesOutARemovedMachine(t *testing.T) {
@@ -27,6 +32,10 @@ func TestARenewalKeepsEachKeyAndLeavesOutARemovedMachine(t *testing.T) {
 	top.Machines = slices.DeleteFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "gateway-3" })
 	listed := map[mtls.RenewalID][]byte{}
 	for _, p := range []Party{Relays, Operator} {
+		if p == Operator {
+			refuses(t, f, "lacks gateway-3, and a renewal removes nothing", func() error { return Machines(f, top, p, Options{RenewAll: true}) })
+			must(t, Machines(f, top, p, Options{}))
+		}
 		must(t, Machines(f, top, p, Options{RenewAll: true}))
 		list, err := os.ReadFile(f.Certificates(p))
 		must(t, err)
@@ -44,4 +53,65 @@ func TestARenewalKeepsEachKeyAndLeavesOutARemovedMachine(t *testing.T) {
 	}
 	must(t, os.RemoveAll(f.Path("machines", "gateway-2"))) // as after a restore from a backup without it
 	refuses(t, f, "need new keys: gateway-2.", func() error { return Machines(f, top, Operator, Options{RenewAll: true}) })
+}
+
+// running returns a fleet whose machines show the certificates that their folders in f have now.
+func running(t *testing.T, f Folder, top *topology.Topology, but ...string) Options {
+	opts, shown := following(t, f), map[string]*x509.Certificate{}
+	for _, m := range top.Machines {
+		for file, addr := range map[string]string{fabricCertFile: m.Addr(), publicCertFile: m.DirectPublicAddr()} {
+			path := f.Path(machineFile(m.Name, file))
+			if pair, err := tls.LoadX509KeyPair(path, path); err == nil && !slices.Contains(but, m.Name) {
+				shown[addr] = pair.Leaf
+			}
+		}
+	}
+	opts.Certificate = func(addr string) *x509.Certificate { return shown[addr] }
+	return opts
+}
+
+func TestOnlyTheKeysThatMachinesUseAreRenewed(t *testing.T) {
+	for party, name := range map[Party]string{Operator: "gateway-1", Relays: "relay-1", "witness-1": "witness-1"} {
+		synctest.Test(t, func(t *testing.T) {
+			f, top := provisioned(t)
+			backup, before := copyOf(t, f), running(t, f, top)
+			time.Sleep(time.Minute)
+			before.NewKeys = true
+			must(t, Machines(f, top, party, before))
+			before.NewKeys, before.RenewAll = false, true
+			refuses(t, f, "could use no renewal: "+name, func() error { return Machines(f, top, party, before) })
+
+			time.Sleep(20 * 24 * time.Hour) // after which plain provisioning renews too
+			after := running(t, f, top)
+			for _, after.RenewAll = range []bool{false, true} {
+				refuses(t, backup, "later keys than it has: "+name, func() error { return Machines(backup, top, party, after) })
+				must(t, Machines(f, top, party, after))
+			}
+			after.RenewAll, after.NewKeys = false, true
+			must(t, Machines(backup, top, party, after))
+		})
+	}
+}
+
+func TestARenewalNamesTheMachinesThatItCouldNotAsk(t *testing.T) {
+	f, top := provisioned(t)
+	var notes string
+	fleet := running(t, f, top, "relay-2")
+	fleet.RenewAll, fleet.Note = true, func(text string) { notes += text }
+	if must(t, Machines(f, top, Relays, fleet)); !strings.HasSuffix(notes, "folders: relay-2") {
+		t.Errorf("the notes are %q", notes)
+	}
+	fleet.Certificate = func(string) *x509.Certificate { return nil }
+	refuses(t, f, "--fleet-down", func() error { return Machines(f, top, Relays, fleet) })
+}
+
+func TestAPlatformLeavesOnlyOnceItsSeatsAreRetired(t *testing.T) {
+	f, top := provisioned(t)
+	platform := top.With(mtls.Platform)[1]
+	fleet, err := following(t, f).Fleet()
+	must(t, err)
+	fleet.Approved = manifest.NewRoster(0, 1, 2)
+	refuses(t, f, "the topology lacks seat 1", func() error { return Machines(f, without(platform.Name), Operator, fleetOf(fleet)) })
+	fleet.Retired = manifest.NewRoster(1)
+	must(t, Machines(f, without(platform.Name), Operator, fleetOf(fleet)))
 }

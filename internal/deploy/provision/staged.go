@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/verify/drafting"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // A StagedKey is one that servers must know of before it is used, so that it
@@ -81,6 +81,7 @@ func (j *job) activateAuthority() {
 	case next == nil && !j.hasPrevious(caFile):
 		j.check(errNoRotation)
 	case next != nil && !bytes.Equal(current, next): // They are equal after a crash between the writes.
+		j.checkAuthorityInForce(nextCAFile)
 		j.writeKey(secretFile(j.party, previous(caFile)), current)
 		j.write(secretFile(j.party, caFile), next)
 	}
@@ -91,6 +92,9 @@ func (j *job) retireAuthority() {
 	if j.existing(secretFile(j.party, nextCAFile)) != nil {
 		j.check(errNotActivated)
 	}
+	if j.hasPrevious(caFile) {
+		j.checkAuthorityInForce(caFile)
+	}
 	j.checkOldAuthorityUnused()
 	j.remove(secretFile(j.party, previous(caFile)))
 }
@@ -99,23 +103,25 @@ func (j *job) retireAuthority() {
 func (j *job) checkOldAuthorityUnused() {
 	pair := j.existing(secretFile(j.party, previous(caFile)))
 	old, err := tls.X509KeyPair(pair, pair)
-	if err != nil || j.opts.Certificate == nil {
+	if err != nil {
 		return
 	}
-	var asking errgroup.Group
-	asking.SetLimit(512)
-	for _, m := range j.topology.Machines {
-		if partyOf(m) != j.party {
-			continue
-		}
-		for _, addr := range m.TLSAddrs() {
-			asking.Go(func() error {
-				if shown := j.opts.Certificate(addr); shown != nil && shown.CheckSignatureFrom(old.Leaf) == nil {
-					return fmt.Errorf("%w: %s shows a certificate of it at %s. Copy the folders to the machines first", ErrStillInUse, m.Name, addr)
-				}
-				return nil
-			})
+	for _, s := range j.askCertificates(topology.Machine.TLSAddrs) {
+		if s.cert != nil && s.cert.CheckSignatureFrom(old.Leaf) == nil {
+			j.check(fmt.Errorf("%w: %s shows a certificate of it at %s. Copy the folders to the machines first", ErrStillInUse, s.machine, s.addr))
 		}
 	}
-	j.check(asking.Wait())
+}
+
+// checkAuthorityInForce refuses to rely on a TLS authority that phones need, until the trust root in force names it.
+// No phone could reach a server under it, even to learn of a root that does.
+func (j *job) checkAuthorityInForce(file string) {
+	if j.opts.Fleet == nil || !j.isInTLSRoots(j.party) {
+		return
+	}
+	wanted := &trustroot.Root{TLSRoots: string(j.authorityCertificate(file, j.secret(file)))}
+	// checkNotOutdated refuses a fleet that does not answer.
+	if fleet, err := j.opts.Fleet(); err == nil && !drafting.ShareAKey(&fleet.Root, wanted) {
+		j.check(fmt.Errorf(`nothing was changed, since version %d of the trust root is in force, and its "tls_roots" lack the new authority. Publish one that has it`, fleet.Root.Version))
+	}
 }

@@ -3,7 +3,6 @@ package provision
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"slices"
 
 	"larchmere.example/blindlot/internal/deploy/topology"
@@ -19,8 +18,9 @@ func twinError(name string) error {
 		`Use the newest of each. To put a new machine in the place of both, run "topology replace" once more`, name)
 }
 
-// A replicaConfig is the part of a ledger or log replica's config that says which machine it is.
+// A replicaConfig is the part of a config that says which machine it is. All but Listen are a ledger or log replica's.
 type replicaConfig struct {
+	Listen     string           `json:"listen,omitempty"`
 	Generation uint64           `json:"generation"`
 	Shard      ledger.Shard     `json:"shard,omitzero"`
 	Peers      []serve.Endpoint `json:"peers,omitempty"`
@@ -63,21 +63,6 @@ func (j *job) hasReplicaOf(shard uint16, r register) bool {
 		}
 	}
 	return false
-}
-
-// checkReplicaHost refuses a ledger or log replica whose last config has another host and the same generation.
-func (j *job) checkReplicaHost(m topology.Machine, generation uint64) {
-	last := j.lastConfig(m.Name)
-	if last.Generation != generation {
-		return
-	}
-	for _, was := range slices.Concat(last.Shard.Replicas, last.Peers) {
-		if host, _, err := net.SplitHostPort(was.Addr); err == nil && was.Name == m.Name && host != m.Host {
-			j.check(fmt.Errorf(`nothing was changed, since %[1]s has moved from %[2]s with no new generation, and a machine left there could vote in its name. `+
-				`Run "topology replace --host %[3]s %[1]s". If it never ran there, delete %[4]s instead`,
-				m.Name, host, m.Host, j.folder.Path(machineFile(m.Name, configFile))))
-		}
-	}
 }
 
 // logGeneration puts a replacement's ID behind its generation. The log's replicas heed only the highest number that they have seen, so never both of two twins.

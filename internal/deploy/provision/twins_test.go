@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -73,14 +72,3 @@ func TestTwinsThatNothingComparedNeverPassForEachOther(t *testing.T) {
 	})
 }
 
-func TestAReplicaMovesOnlyWithANewGeneration(t *testing.T) {
-	for _, name := range []string{"ledger-0b", "log-2"} {
-		f, top := provisioned(t)
-		top.Machines[slices.IndexFunc(top.Machines, func(m topology.Machine) bool { return m.Name == name })].Host = "127.0.0.9"
-		for _, desk := range []Folder{f, restoredFrom(t, f)} {
-			refuses(t, desk, "topology replace --host 127.0.0.9 "+name, func() error { return Machines(desk, top, Operator, Options{}) })
-		}
-		must(t, top.Replace(name, "127.0.0.9"))
-		must(t, All(f, top, Options{}))
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"path"
 	"slices"
 	"strconv"
@@ -15,24 +16,41 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
-// A Host is where a new machine runs. Its zone and chip may be left out.
+// A Host is where a new machine runs. All but its name may be left out.
 type Host struct {
 	Name, Zone string
 	Chip       evidence.Chip
+	// Admin and Listen are the machine's AdminHost and ListenHost.
+	Admin, Listen string
 }
 
-// ParseHosts reads lines of the form "HOST [ZONE [CHIP]]". It skips empty lines and comments, which begin with #.
+// ParseHosts reads lines of the form "HOST [ZONE [CHIP]] [admin_host=ADDR] [listen_host=ADDR]".
+// It skips empty lines and comments, which begin with #.
 func ParseHosts(text string) (hosts []Host, err error) {
 	for i, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		fields := strings.Fields(line)
-		if len(fields) == 0 {
+		if strings.TrimSpace(line) == "" {
 			continue
-		} else if len(fields) > 3 || !isHost(fields[0]) {
+		}
+		var h Host
+		var fields []string
+		for field := range strings.FieldsSeq(line) {
+			switch key, addr, named := strings.Cut(field, "="); {
+			case !named:
+				fields = append(fields, field)
+			case key == "admin_host" && isHost(addr):
+				h.Admin = addr
+			case key == "listen_host" && isHost(addr):
+				h.Listen = addr
+			default:
+				return nil, fmt.Errorf("line %d: %q is neither admin_host=ADDR nor listen_host=ADDR", i+1, field)
+			}
+		}
+		if len(fields) == 0 || len(fields) > 3 || !isHost(fields[0]) {
 			return nil, fmt.Errorf("line %d: want a host, and then optionally its zone and its chip", i+1)
 		}
 		fields = append(fields, "", "")
-		h := Host{Name: fields[0], Zone: fields[1]}
+		h.Name, h.Zone = fields[0], fields[1]
 		if fields[2] != "" {
 			if err := h.Chip.UnmarshalText([]byte(fields[2])); err != nil {
 				return nil, fmt.Errorf("line %d: %w", i+1, err)
@@ -53,6 +71,8 @@ type Growth struct {
 	SeatsEach int
 	// FirstSeat is above every seat that was ever certified. A retired seat's number can never serve again.
 	FirstSeat uint32
+	// Taken are the names that machines have ever had. A new machine must not pass for one that was removed.
+	Taken []string
 }
 
 // Grow adds machines that are set up like the last one of their role, and returns them. It skips a host that has
@@ -76,14 +96,18 @@ func (t *Topology) Grow(g Growth) (added []Machine, err error) {
 		size[m.Zone] += max(1, len(m.Seats))
 	}
 	number, seat, onHost := 0, g.FirstSeat, map[string][]Machine{}
+	taken := slices.Clone(g.Taken)
 	for _, m := range t.Machines {
-		if n, err := strconv.Atoi(strings.TrimPrefix(m.Name, string(g.Role)+"-")); err == nil {
-			number = max(number, n)
-		}
+		taken = append(taken, m.Name)
 		for _, s := range m.Seats {
 			seat = max(seat, s+1)
 		}
 		onHost[m.Host] = append(onHost[m.Host], m)
+	}
+	for _, name := range taken {
+		if n, err := strconv.Atoi(strings.TrimPrefix(name, string(g.Role)+"-")); err == nil {
+			number = max(number, n)
+		}
 	}
 	firstSeat, firstPort := seat, slices.MinFunc(onHost[like.Host], func(a, b Machine) int { return a.Port - b.Port }).Port
 	for _, h := range g.Hosts {
@@ -91,7 +115,10 @@ func (t *Topology) Grow(g Growth) (added []Machine, err error) {
 			continue
 		}
 		number++
-		m := like.copyTo(h, fmt.Sprintf("%s-%d", g.Role, number), firstPort)
+		m, err := like.copyTo(h, fmt.Sprintf("%s-%d", g.Role, number), firstPort)
+		if err != nil {
+			return nil, err
+		}
 		for _, neighbour := range onHost[h.Name] {
 			m.Port, m.Zone = max(m.Port, neighbour.Port+neighbour.Ports()), cmp.Or(m.Zone, neighbour.Zone)
 		}
@@ -128,19 +155,25 @@ func (t *Topology) poolToGrow(name string) (*Pool, error) {
 }
 
 // copyTo returns a machine that has m's settings, with its own host and name wherever m has m's.
-func (m Machine) copyTo(h Host, name string, port int) Machine {
-	bind := func(addr string) string {
-		if addr == m.Host {
+func (m Machine) copyTo(h Host, name string, port int) (next Machine, err error) {
+	bind := func(key, addr, given string) string {
+		switch ip := net.ParseIP(addr); {
+		case given != "":
+			return given
+		case addr == m.Host:
 			return h.Name
+		case addr != "" && addr != "localhost" && !ip.IsLoopback() && !ip.IsUnspecified():
+			err = fmt.Errorf(`%[1]s has the %[2]s %[3]s, which is its own. Give that of %[4]s after its name, as in "%[4]s %[2]s=ADDR"`, m.Name, key, addr, h.Name)
 		}
 		return addr
 	}
-	next := Machine{
-		Name: name, Role: m.Role, Zone: h.Zone, Region: m.Region, Host: h.Name, ListenHost: bind(m.ListenHost), AdminHost: bind(m.AdminHost), Port: port,
+	next = Machine{
+		Name: name, Role: m.Role, Zone: h.Zone, Region: m.Region, Host: h.Name, Port: port,
+		ListenHost: bind("listen_host", m.ListenHost, h.Listen), AdminHost: bind("admin_host", m.AdminHost, h.Admin),
 		PublicCert: m.PublicCert, PublicKey: m.PublicKey, Chip: h.Chip, ChipCertificate: m.ChipCertificate,
 	}
 	if m.DataDir != "" {
 		next.DataDir = path.Join(path.Dir(m.DataDir), name)
 	}
-	return next
+	return next, err
 }

@@ -80,3 +80,30 @@ func TestNewPlatformsJoinTheNamedPoolAndItsRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestANewMachineGetsNoAddressOfAnothers(t *testing.T) {
+	for _, key := range []string{"admin_host", "listen_host"} {
+		grow := func(line string) ([]Machine, error) {
+			top := spread(t, nil)
+			for i, m := range top.Machines {
+				if own := fmt.Sprintf("10.0.0.%d", m.Host[0]); key == "admin_host" {
+					top.Machines[i].AdminHost = own
+				} else {
+					top.Machines[i].ListenHost = own
+				}
+			}
+			hosts, err := ParseHosts(line)
+			if err != nil {
+				return nil, err
+			}
+			return top.Grow(Growth{Role: mtls.Gateway, Hosts: hosts})
+		}
+		if _, err := grow("g"); err == nil || !strings.Contains(err.Error(), "g "+key+"=ADDR") {
+			t.Errorf("with no %s: %v", key, err)
+		}
+		added, err := grow("g zone-2 " + key + "=10.0.1.1")
+		if err != nil || added[0].Zone != "zone-2" || map[string]string{"admin_host": added[0].AdminHost, "listen_host": added[0].ListenHost}[key] != "10.0.1.1" {
+			t.Errorf("%+v: %v", added, err)
+		}
+	}
+}

@@ -189,6 +189,9 @@ func (m Machine) PublicAddr() string {
 	return m.addr(publicPort)
 }
 
+// DirectPublicAddr is where they reach its own host.
+func (m Machine) DirectPublicAddr() string { return m.addr(publicPort) }
+
 // URL is where they reach it.
 func (m Machine) URL() string { return cmp.Or(m.PublicURL, "https://"+m.PublicAddr()) }
 
@@ -199,7 +202,7 @@ func (m Machine) NodeAddr(i int) string { return m.addr(firstNodePort + i) }
 func (m Machine) TLSAddrs() []string {
 	addrs := []string{m.Addr()}
 	if m.IsPublic() {
-		addrs = append(addrs, m.addr(publicPort))
+		addrs = append(addrs, m.DirectPublicAddr())
 	}
 	for i := range m.Seats {
 		addrs = append(addrs, m.NodeAddr(i))

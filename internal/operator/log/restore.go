@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -90,6 +92,10 @@ func checkLogIsDown(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if time.Now().After(id.Expiry()) {
+		return fmt.Errorf(`the certificate in %s has expired, and its renewals were in the data folder. So no replica would answer this one. `+
+			`Run "certificates renew --fleet-down", and copy each log replica's folder`, cfg.TLS.Cert)
+	}
 	client := id.HTTPClient(mtls.Log)
 	defer client.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
@@ -97,13 +103,24 @@ func checkLogIsDown(ctx context.Context, cfg Config) error {
 	var g errgroup.Group
 	for _, p := range cfg.Peers {
 		g.Go(func() error {
-			if news, err := Ask(ctx, tiles.Client{HTTP: client, Prefix: p.URL("/log/")}, ""); err == nil && news.Led {
+			switch news, err := Ask(ctx, tiles.Client{HTTP: client, Prefix: p.URL("/log/")}, ""); {
+			case isRefusedHandshake(err):
+				return fmt.Errorf("%s runs, and cannot be asked whether it carries the log. To restore the log, stop every replica first: %w", p.Name, err)
+			case err == nil && news.Led:
 				return fmt.Errorf("%s still carries the log. To refill one replica, start it on an empty folder. To restore the log, stop every replica first", p.Name)
 			}
 			return nil
 		})
 	}
 	return g.Wait()
+}
+
+// isRefusedHandshake reports whether a call reached a server, which then did not stay silent, and sent no reply either.
+func isRefusedHandshake(err error) bool {
+	call, failed := errors.AsType[*url.Error](err)
+	socket, _ := errors.AsType[*net.OpError](err)
+	_, nameless := errors.AsType[*net.DNSError](err)
+	return failed && !call.Timeout() && !nameless && (socket == nil || socket.Op != "dial")
 }
 
 // vouchFor returns a tree's checkpoint cosigned afresh, if no witness has seen more.

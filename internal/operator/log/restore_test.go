@@ -11,6 +11,8 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/log/consensus"
 	"larchmere.example/blindlot/internal/operator/log/wal"
+	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
@@ -236,6 +238,24 @@ func TestALeaderThatWasPausedOffersNoEntryBeforeItsPeersAgree(t *testing.T) {
 			if w.size() != 3 {
 				t.Errorf("witness %d has cosigned %d entries", i, w.size())
 			}
+		}
+	})
+}
+
+func TestARefusedHandshakeIsNotTakenForALogThatIsDown(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		c := startCluster(t)
+		c.stop(0)
+		stranger := c.configs[0]
+		stranger.TLS = mtlstest.New(t).Files(mtls.Log, stranger.Name)
+		if err := checkLogIsDown(simhost.Context(t), stranger); err == nil || !strings.Contains(err.Error(), "runs, and cannot be asked") {
+			t.Errorf("beside replicas that refuse it: %v", err)
+		}
+		c.stop(1, 2)
+		ok(t, checkLogIsDown(simhost.Context(t), stranger))
+		time.Sleep(2 * time.Hour)
+		if err := checkLogIsDown(simhost.Context(t), stranger); err == nil || !strings.Contains(err.Error(), "has expired") {
+			t.Errorf("with an expired certificate: %v", err)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/server/mtls"
@@ -40,9 +41,16 @@ func Publish(ctx context.Context, id *mtls.Identity, logs []serve.Endpoint, list
 	client := id.HTTPClient(mtls.Log)
 	defer client.CloseIdleConnections()
 	results := make([]error, len(logs))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var putting sync.WaitGroup
+	var stored atomic.Int32
 	for i, replica := range logs {
-		putting.Go(func() { results[i] = put(ctx, client, replica, list) })
+		putting.Go(func() {
+			if results[i] = put(ctx, client, replica, list); results[i] == nil && int(stored.Add(1)) == len(logs)/2+1 {
+				time.AfterFunc(exchangeTime, cancel) // The others copy from these.
+			}
+		})
 	}
 	putting.Wait()
 	for i, err := range results {

@@ -101,3 +101,13 @@ func TestServersFetchRenewalsAndOutliveTheirFolders(t *testing.T) {
 		}
 	})
 }
+
+func TestOneHungLogDiskHoldsUpNoRenewal(t *testing.T) {
+	fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
+		defer slices.DeleteFunc(f.Machines(mtls.Log), func(m *fleet.Machine) bool { return m == f.Leader() })[0].Disk.Hang()()
+		began := time.Now()
+		if f.Must(f.Renew()); time.Since(began) >= fleet.OrderLimit {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}
