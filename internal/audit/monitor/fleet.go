@@ -35,7 +35,7 @@ type fleet struct {
 	Evictions []eviction `json:"evictions,omitempty"`
 	// Restarting holds the seats that were drained and are now out, and says of each whether it has been on shift since.
 	Restarting map[attest.Seat]bool `json:"restarting,omitempty"`
-	// Target is the release that a seat last moved to, and Moved is when.
+	// Target is the release that a seat last moved to, other than to catch up with the pool, and Moved is when.
 	// Drained is when a seat last began to drain.
 	Target  attest.Measurement `json:"target,omitzero"`
 	Moved   time.Time          `json:"moved,omitzero"`
@@ -46,7 +46,7 @@ type fleet struct {
 	WentBack bool `json:"went_back,omitempty"`
 	// Trial is the latest release's.
 	Trial trial `json:"trial,omitzero"`
-	// Stints are those of the seats that have moved under a signed trial, since any other seat last moved.
+	// Stints are those of the seats that have run a signed trial: the last of each.
 	Stints map[attest.Seat]stint `json:"stints,omitempty"`
 	// Dip is set while a fleet that was once clear of its floor has shrunk.
 	Dip *dip `json:"dip,omitempty"`
@@ -123,6 +123,7 @@ func (a *audit) checkSeats(m *manifest.Manifest) {
 func (a *poolAudit) checkPool(m *manifest.Manifest) {
 	f, seen := a.Fleet, a.seen()
 	evicted, moved := a.followSeats(m)
+	a.adoptStints(a.only(m))
 	f.noteEvictions(evicted, a.logged())
 	c := a.census(m)
 	f.Live = append(f.Live[max(len(f.Live)+1-historyLength, 0):], c.live)
@@ -257,7 +258,7 @@ func (a *poolAudit) checkDip(c census, moved int) {
 	rollout, during := f.Dip.Moved >= f.Dip.Enough-f.Dip.Least, ""
 	if rollout {
 		during = " during a rollout"
-		f.Trial.From, f.Stints = nil, nil // Seats that have explained a dip cannot go back unreported.
+		f.Trial.From = nil // Unsigned seats that have explained a dip cannot go back unreported.
 	}
 	a.report(!rollout, KindFloor, "from entry %d the fleet fell to %d live seats of %d%s, against a floor of %d; that ended with %d live",
 		f.Dip.Entry, f.Dip.Least, f.Dip.Seats, during, f.Dip.Floor, c.live)

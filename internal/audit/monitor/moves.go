@@ -30,7 +30,11 @@ type trial struct {
 // It returns what the move adds to a rollout's progress.
 func (a *poolAudit) noteMove(m *manifest.Manifest, mv move) (progress int) {
 	f, to := a.Fleet, mv.to.Measurement
-	turned, fellBack := to != f.Target, a.followStint(m, mv) || f.Trial.isLeftBy(mv)
+	returned := a.followStint(m, mv)
+	turned, fellBack := to != f.Target, returned || f.Trial.isLeftBy(mv)
+	if target := a.release(f.Target); target != nil && mv.from < mv.to.Entry && mv.to.Entry < target.Entry && mv.to.Entry <= a.ownRelease(a.last, a.logged().After) {
+		return 1 // It catches up with the pool, which says nothing of the seats that are ahead.
+	}
 	// Only an alert speaks for the seats that follow. A move that raises none must not let them go back unreported.
 	f.WentBack = f.WentBack && !turned && !fellBack
 	switch {
@@ -45,7 +49,9 @@ func (a *poolAudit) noteMove(m *manifest.Manifest, mv move) (progress int) {
 	}
 	f.Mixed = f.Mixed || turned
 	f.Target, f.Moved = to, a.seen()
-	if fellBack {
+	if returned {
+		return 1
+	} else if fellBack {
 		return -1
 	}
 	a.followTrial(m, mv)

@@ -63,7 +63,7 @@ func TestEachPoolIsJudgedAsAFleet(t *testing.T) {
 		"a seat gets the other pool's release": {func(w *world) { w.wave(0, 1, 0, 1) }, []monitor.Kind{monitor.KindUnapproved}},
 		"the pools are left out": {func(w *world) {
 			w.Log.Update(func(m *manifest.Manifest) { m.Approval.Annex = nil })
-		}, []monitor.Kind{monitor.KindUnapproved, monitor.KindApproval}},
+		}, []monitor.Kind{monitor.KindLent, monitor.KindUnapproved, monitor.KindApproval}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newPooledWorld(t)

@@ -64,7 +64,7 @@ func (n *night) wake(release uint8) *monitor.Report {
 func TestSeatsThatWakeOnAnOlderReleaseAreAnAlert(t *testing.T) {
 	for _, watching := range []bool{true, false} {
 		n := startNight(t, 3, watching)
-		n.wantAlerts(n.wake(1), monitor.KindOldRelease)
+		n.wantAlerts(n.wake(1), monitor.KindLent, monitor.KindOldRelease) // The night's few seats are left ahead.
 	}
 }
 

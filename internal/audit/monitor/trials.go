@@ -1,9 +1,8 @@
 package monitor
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -11,16 +10,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/trials"
 )
-
-// A stint is a seat's time on a release under a signed trial. It earns the seat one return to where it came from.
-type stint struct {
-	// From and To are the Entry of each release.
-	From uint64 `json:"from"`
-	To   uint64 `json:"to"`
-	// Over says that the seat has returned. Only a later approval than Serial gives it another stint on that release.
-	Over   bool   `json:"over,omitempty"`
-	Serial uint32 `json:"serial"`
-}
 
 // checkTrials takes the trials of a manifest, and gives a notice for each that is new.
 func (a *audit) checkTrials(m *manifest.Manifest) {
@@ -47,61 +36,50 @@ func seatsIn(r manifest.Roster) string {
 	return "seats " + r.String()
 }
 
-// followStint keeps the record of signed trials, and reports whether a move is a seat's return from one.
-func (a *poolAudit) followStint(m *manifest.Manifest, mv move) (returned bool) {
-	f := a.Fleet
-	last, had := f.Stints[mv.seat]
-	switch {
-	case had && !last.Over && mv.from == last.To && mv.to.Entry == last.From:
-		last.Over = true
-		f.Stints[mv.seat] = last
-		return true
-	// Entries carry no time, so a trial counts if it may still have run.
-	case mv.to.Entry > mv.from && a.trials.Find(mv.to.Measurement, a.logged().After).Seats.Has(mv.seat):
-		if f.Stints == nil {
-			f.Stints = map[attest.Seat]stint{}
-		}
-		if !had || last.To != mv.to.Entry || last.Serial != m.Approval.Serial {
-			f.Stints[mv.seat] = stint{From: mv.from, To: mv.to.Entry, Serial: m.Approval.Serial}
-		}
-	default:
-		f.Stints = nil // Any other move ends the trial, as when the whole pool follows it.
-	}
-	return false
-}
-
 // standstill returns what to say of a pool in which no seat has moved for rolloutQuiet, or "".
-// Seats may then be ahead of the rest only under a trial that has not ended.
+// Seats may then be ahead of the pool's own release only under a trial that has not ended.
 func (a *poolAudit) standstill(now time.Time) string {
-	r := a.rollout(now)
-	stalled := r != nil && 2*r.Moved < r.Total
-	if stalled && a.trials.Find(r.To, now).Seats.Len() == 0 {
+	if r := a.rollout(now); r != nil && 2*r.Moved < r.Total && a.trials.Find(r.To, now).Seats.Len() == 0 && !a.isOwn(r.To, now) {
 		return fmt.Sprintf("%d of %d seats run release %s with no signed trial in force, and none has moved for ten minutes", r.Moved, r.Total, short(r.To))
 	}
-	if !stalled && len(a.Fleet.Stints) == 0 {
-		return ""
-	}
-	// A trial's moves must hide no earlier ones, so every release counts here, and not only the last that a seat moved to.
-	unsigned := a.seatsByRelease()
-	for release, seats := range unsigned {
-		unsigned[release] = seats.Without(a.trials.Find(release.Measurement, now).Seats)
-	}
-	releases := slices.SortedFunc(maps.Keys(unsigned), func(x, y *Release) int {
-		return cmp.Or(unsigned[y].Len()-unsigned[x].Len(), cmp.Compare(x.Entry, y.Entry))
-	})
-	for _, release := range releases {
-		if seats := unsigned[release]; release.Entry > releases[0].Entry && seats.Len() > 0 {
+	own, listed := a.ownRelease(a.last, now), a.seatsByRelease(a.last)
+	for _, release := range a.Releases {
+		if seats := listed[release].Without(a.trials.Find(release.Measurement, now).Seats); seats.Len() > 0 && release.Entry > own {
 			return fmt.Sprintf("release %s runs on %s outside any signed trial, and no seat has moved for ten minutes", short(release.Measurement), seatsIn(seats))
 		}
 	}
 	return ""
 }
 
+func (a *poolAudit) isOwn(release attest.Measurement, now time.Time) bool {
+	return a.release(release).Entry == a.ownRelease(a.last, now)
+}
+
+// ownRelease returns the Entry of the pool's own release: the newest that half of its listed seats have reached.
+// A seat that runs a signed trial has reached only the release that it came from, and does not count if that is unknown.
+func (a *poolAudit) ownRelease(m *manifest.Manifest, now time.Time) uint64 {
+	var reached []uint64
+	for release, seats := range a.seatsByRelease(m) {
+		signed := a.trials.Find(release.Measurement, now).Seats
+		for _, seat := range seats.Seats() {
+			if s, known := a.Fleet.Stints[seat]; !signed.Has(seat) {
+				reached = append(reached, release.Entry)
+			} else if known && !s.Over {
+				reached = append(reached, s.From)
+			}
+		}
+	}
+	if slices.Sort(reached); reached == nil {
+		return math.MaxUint64
+	}
+	return reached[len(reached)/2]
+}
+
 // seatsByRelease returns the pool's listed seats.
-func (a *poolAudit) seatsByRelease() map[*Release]manifest.Roster {
+func (a *poolAudit) seatsByRelease(m *manifest.Manifest) map[*Release]manifest.Roster {
 	rosters := map[*Release]manifest.Roster{}
-	for i, seats := range seatsOfReleases(a.last) {
-		rosters[a.release(a.last.Releases[i])] = seats
+	for i, seats := range seatsOfReleases(m) {
+		rosters[a.release(m.Releases[i])] = seats
 	}
 	return rosters
 }
