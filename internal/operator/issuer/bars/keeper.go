@@ -40,7 +40,11 @@ const (
 	maxList    = 16 << 20
 )
 
-var errNoList = problem.New(problem.Unavailable, "no other issuer has said which accounts are barred")
+var (
+	errNoList = problem.New(problem.Unavailable, "no other issuer has said which accounts are barred. In a new fleet, start every issuer once")
+	// errNoneEither is a peer's reply, as status 204, while it has no list itself.
+	errNoneEither = errors.New("that issuer has no list either")
+)
 
 // A Keeper holds one issuer's list.
 type Keeper struct {
@@ -51,7 +55,7 @@ type Keeper struct {
 
 	mu   sync.Mutex // for changes of list
 	list atomic.Pointer[list]
-	// founded says that the list came from the disk or from another issuer, or that there is no other.
+	// founded says that the list came from the disk or from another issuer, or that no other has one.
 	founded atomic.Bool
 	round   atomic.Pointer[round]
 
@@ -101,7 +105,7 @@ func (k *Keeper) Check(ctx context.Context, id account.ID) error {
 	return nil
 }
 
-// Ready fails while an issuer that began with an empty disk has heard no other.
+// Ready fails while an issuer that began with an empty disk has been given no list, and some other may have one.
 func (k *Keeper) Ready() error {
 	if !k.founded.Load() {
 		return errNoList
@@ -138,25 +142,24 @@ func (k *Keeper) Run(ctx context.Context) {
 }
 
 // askPeers returns once every peer has answered or failed, or after roundEvery.
+// A list starts empty only if every peer says that it has none, since a silent one may hold the last copy of a bar.
 func (k *Keeper) askPeers(ctx context.Context, work *sync.WaitGroup) {
 	peers := k.peers()
-	if len(peers) == 0 {
-		k.founded.Store(true)
-	}
-	done := make(chan struct{}, len(peers))
+	replies := make(chan error, len(peers))
 	for _, peer := range peers {
-		work.Go(func() {
-			_ = k.fetch(ctx, peer) // the next round asks again
-			done <- struct{}{}
-		})
+		work.Go(func() { replies <- k.fetch(ctx, peer) })
 	}
-	late := time.After(roundEvery)
+	late, nobodyHasOne := time.After(roundEvery), true
 	for range peers {
 		select {
-		case <-done:
+		case err := <-replies:
+			nobodyHasOne = nobodyHasOne && errors.Is(err, errNoneEither)
 		case <-late:
 			return
 		}
+	}
+	if nobodyHasOne {
+		k.founded.Store(true)
 	}
 }
 
@@ -174,6 +177,8 @@ func (k *Keeper) fetch(ctx context.Context, peer serve.Endpoint) error {
 	}
 	defer resp.Body.Close()
 	switch resp.StatusCode {
+	case http.StatusNoContent:
+		return errNoneEither
 	case http.StatusNotModified, http.StatusNotFound: // an issuer of 3c689641 has no list
 		k.founded.Store(true)
 		return nil
@@ -203,7 +208,7 @@ func (k *Keeper) take(data []byte) error {
 func (k *Keeper) apply(orders ...Order) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.list.Store(k.list.Load().with(orders))
+	k.list.Store(k.list.Load().with(orders, time.Now()))
 }
 
 func (k *Keeper) keepStored(ctx context.Context, changed <-chan struct{}) {
@@ -243,9 +248,12 @@ func (k *Keeper) Serve(mux *http.ServeMux) {
 }
 
 func (k *Keeper) serveList(w http.ResponseWriter, r *http.Request) {
-	if l := k.list.Load(); r.Header.Get("If-None-Match") == l.etag() {
+	switch founded, l := k.founded.Load(), k.list.Load(); {
+	case !founded:
+		w.WriteHeader(http.StatusNoContent)
+	case r.Header.Get("If-None-Match") == l.etag():
 		w.WriteHeader(http.StatusNotModified)
-	} else {
+	default:
 		_, _ = w.Write(l.encoded) // the peer asks again
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -163,5 +164,35 @@ func TestTheFirstFormatIsStillRead(t *testing.T) {
 	states := Open(dir, nil, nil, slog.New(slog.DiscardHandler)).list.Load().states
 	if len(states) != 2 || states[TagOf(abuser)] != (State{7, true}) || states[TagOf("forgiven")] != (State{9, false}) {
 		t.Errorf("read %v", states)
+	}
+}
+
+func TestEmptyDisksWaitForTheIssuerThatMayHoldABar(t *testing.T) {
+	play(t, func(f *fleet) {
+		f.order("c", State{1, true})
+		f.stop(names...)
+		if err := errors.Join(os.Remove(filepath.Join(f.dir, "a", listFile)), os.Remove(filepath.Join(f.dir, "b", listFile))); err != nil {
+			t.Fatal(err)
+		}
+		f.start("a", "b")
+		time.Sleep(time.Minute)
+		f.want(problem.Unavailable, "a", "b")
+		f.start("c")
+		time.Sleep(staleAfter)
+		f.want(problem.Forbidden, names...)
+	})
+}
+
+func TestTheOperatorCanBeatAnyVersionThatAnIssuerSpreads(t *testing.T) {
+	for _, lead := range []uint64{0, maxLead, maxLead + 1, math.MaxUint64} {
+		play(t, func(f *fleet) {
+			now := uint64(time.Now().UnixMilli())
+			f.keeper("c").list.Store(newList(map[Tag]State{TagOf(abuser): {now + min(lead, math.MaxUint64-now), false}}))
+			time.Sleep(staleAfter)
+			f.stop("c")
+			f.order("a", State{f.keeper("a").list.Load().states[TagOf(abuser)].Version + 1, true})
+			time.Sleep(staleAfter)
+			f.want(problem.Forbidden, "a", "b")
+		})
 	}
 }

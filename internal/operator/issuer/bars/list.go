@@ -12,6 +12,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"larchmere.example/blindlot/internal/operator/issuer/account"
 )
@@ -42,6 +43,9 @@ type Order struct {
 const (
 	// maxAccounts bounds the list, to 4 MB. Accounts whose bar was lifted count too.
 	maxAccounts = 100_000
+	// A version is a time in milliseconds, and may be maxLead ahead of an issuer's clock. That is 9,000 years, so no wrong clock hides an order.
+	// Since the bound rises, the operator can always beat a version that a stolen issuer has spread.
+	maxLead = 1 << 48
 	// A list is sent and stored as version(1) ‖ (tag(32) ‖ version(8) ‖ barred(1))…, in the order of the tags.
 	formatVersion = 1
 	recordSize    = sha256.Size + 8 + 1
@@ -76,11 +80,12 @@ func parseList(data []byte) (orders []Order, err error) {
 	return orders, nil
 }
 
-// with returns l itself if the orders hold nothing new.
-func (l *list) with(orders []Order) *list {
+// with returns l itself if the orders hold nothing new. It skips any whose version is over maxLead ahead of now.
+func (l *list) with(orders []Order, now time.Time) *list {
 	var states map[Tag]State
+	highest := uint64(max(now.UnixMilli(), 0)) + maxLead
 	for _, o := range orders {
-		if o.State.replaces(l.states[o.Tag]) {
+		if o.State.Version <= highest && o.State.replaces(l.states[o.Tag]) {
 			if states == nil {
 				states = maps.Clone(l.states)
 			}
