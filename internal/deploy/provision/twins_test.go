@@ -71,4 +71,3 @@ func TestTwinsThatNothingComparedNeverPassForEachOther(t *testing.T) {
 		}
 	})
 }
-
