@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,7 +65,11 @@ func (n *night) wake(release uint8) *monitor.Report {
 func TestSeatsThatWakeOnAnOlderReleaseAreAnAlert(t *testing.T) {
 	for _, watching := range []bool{true, false} {
 		n := startNight(t, 3, watching)
-		n.wantAlerts(n.wake(1), monitor.KindLent, monitor.KindOldRelease) // The night's few seats are left ahead.
+		want := []monitor.Kind{monitor.KindOldRelease}
+		if watching { // It has seen the night's few seats stay ahead for ten minutes.
+			want = slices.Insert(want, 0, monitor.KindLent)
+		}
+		n.wantAlerts(n.wake(1), want...)
 	}
 }
 
