@@ -100,12 +100,17 @@ func Update(ctx context.Context, s Storage, change func(*State) error) error {
 
 // UpdateFor is Update for a change that concerns a question, whose ties it first recalls from the shelf. A nil question is none.
 func UpdateFor(ctx context.Context, s Storage, question *draw.Content, change func(*State) error) error {
+	return updateThen(ctx, s, question, change, func() {})
+}
+
+// updateThen is UpdateFor, and calls saved under the same lock once the state has been stored. ctx may have ended by then.
+func updateThen(ctx context.Context, s Storage, question *draw.Content, change func(*State) error, saved func()) error {
 	if err := ctx.Err(); err != nil {
 		return &StorageError{err} // Nobody would wait for the lock to be taken, and the app may have closed its client.
 	}
 	var caller sync.Mutex // is held while change runs, since change uses the caller's variables
 	err := locked(ctx, s, func() error {
-		return update(s, question, func(st *State) error {
+		err := update(s, question, func(st *State) error {
 			caller.Lock()
 			defer caller.Unlock()
 			if err := ctx.Err(); err != nil {
@@ -113,6 +118,10 @@ func UpdateFor(ctx context.Context, s Storage, question *draw.Content, change fu
 			}
 			return change(st)
 		})
+		if err == nil {
+			saved()
+		}
+		return err
 	})
 	caller.Lock()
 	defer caller.Unlock()

@@ -37,13 +37,18 @@ func (e *AccountError) Unwrap() error { return e.Err }
 // ErrNoAccount says that the app gave an account token that is empty or too large.
 var ErrNoAccount = errors.New("there is no account token")
 
-// issue gets at least one of the tokens that a purchase needs, and the account's balance.
-func (r *Refiller) issue(ctx context.Context, m *manifest.Manifest, account string, p *purchase) error {
-	orders, epochs, err := r.orders(ctx, m, p.need)
-	if err != nil {
-		return err
+// issue gets at least one of an order's tokens, and the account's balance.
+func (r *Refiller) issue(ctx context.Context, m *manifest.Manifest, account string, o device.Order, p *purchase) error {
+	var orders []token.Order
+	epochs := map[token.KeyID]uint32{}
+	for _, item := range o.Items {
+		key, err := token.ParsePublicKey(item.Key)
+		if err != nil {
+			return ErrUnknownKey
+		}
+		orders, epochs[key.ID()] = append(orders, token.Order{Key: key, Count: item.Count, Tag: o.Home}), item.Epoch
 	}
-	request, err := token.NewMixedRequest(orders...)
+	request, err := token.SeededRequest(o.Seed, orders...)
 	if err != nil {
 		return err
 	}
@@ -77,48 +82,32 @@ func (r *Refiller) issue(ctx context.Context, m *manifest.Manifest, account stri
 	return nil
 }
 
-// orders turns a need into orders, the most urgent first, and gives the epoch of each one's key.
-func (r *Refiller) orders(ctx context.Context, m *manifest.Manifest, need Need) ([]token.Order, map[token.KeyID]uint32, error) {
-	var orders []token.Order
-	epochs := map[token.KeyID]uint32{}
+// itemsFor turns a need into the items of an order, the most urgent first.
+func (r *Refiller) itemsFor(ctx context.Context, m *manifest.Manifest, need Need) (items []device.Item, _ error) {
 	if need.Now > 0 {
-		key, err := currentKey(m)
-		if err != nil {
-			return nil, nil, err
+		if len(m.Token.Key) == 0 {
+			return nil, problem.New(problem.Unavailable, "the manifest has no token key yet")
 		}
-		orders = append(orders, token.Order{Key: key, Count: need.Now, Tag: r.Home})
-		epochs[key.ID()] = m.Token.Epoch
+		items = append(items, device.Item{Epoch: m.Token.Epoch, Key: m.Token.Key, Count: need.Now})
 	}
 	if len(need.Reserve) == 0 {
-		return orders, epochs, nil
+		return items, nil
 	}
 	keys, err := r.comingKeys(ctx, m.KeyPlan())
-	if err != nil && len(orders) == 0 {
-		return nil, nil, err
+	if err != nil && len(items) == 0 {
+		return nil, err
 	}
 	// After an error the reserve waits for the next refill, and today's tokens do not.
 	for _, coming := range m.KeyPlan().Coming {
 		key, count := keys[coming.Epoch], need.Reserve[coming.Epoch]
 		if key != nil && count > 0 {
-			orders = append(orders, token.Order{Key: key, Count: count, Tag: r.Home})
-			epochs[key.ID()] = coming.Epoch
+			items = append(items, device.Item{Epoch: coming.Epoch, Key: key.Bytes(), Count: count})
 		}
 	}
-	if len(orders) == 0 {
-		return nil, nil, problem.New(problem.Unavailable, "the issuer has none of the coming keys that are needed")
+	if len(items) == 0 {
+		return nil, problem.New(problem.Unavailable, "the issuer has none of the coming keys that are needed")
 	}
-	return orders, epochs, nil
-}
-
-func currentKey(m *manifest.Manifest) (*token.PublicKey, error) {
-	if len(m.Token.Key) == 0 {
-		return nil, problem.New(problem.Unavailable, "the manifest has no token key yet")
-	}
-	key, err := token.ParsePublicKey(m.Token.Key)
-	if err != nil {
-		return nil, ErrUnknownKey
-	}
-	return key, nil
+	return items, nil
 }
 
 // ErrUnknownKey says that the verified manifest's token key is of a kind that only a newer app can use.

@@ -1,11 +1,9 @@
 package wallet
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,8 +52,9 @@ type Refiller struct {
 	Config
 	turn         chan struct{} // holds a value while a batch is on its way
 	awaitsSignIn atomic.Bool
-	// unsaved is a batch that the storage would not take. No other is bought until it does. Only the turn's holder uses it.
-	unsaved []device.Token
+	// Only the turn's holder uses these two. unsaved is a batch that the storage would not take. No other is bought until it does.
+	unsaved *batch
+	ordered [32]byte // the seed of the last order that this Refiller sent
 
 	mu        sync.Mutex
 	lastAsked time.Time
@@ -111,7 +110,7 @@ func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, b
 	for mustBuy := renew && r.unsaved == nil; ; mustBuy = false {
 		var (
 			t                   device.Token
-			batch               int
+			size                int
 			taken, firstContact bool
 		)
 		m := r.Manifest()
@@ -120,7 +119,7 @@ func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, b
 			if !mustBuy {
 				t, taken = take(w, m, r.Home)
 			}
-			batch = batchAfter(w.Used, anyQuota) // the issuer cuts it to the quota
+			size = batchAfter(w.Used, anyQuota) // the issuer cuts it to the quota
 		})
 		if err != nil {
 			return device.Token{}, false, err
@@ -129,74 +128,10 @@ func (r *Refiller) takeOrFetch(ctx context.Context, renew bool) (device.Token, b
 			return t, firstContact, nil
 		}
 		// The keys of a reserve would cost the question a round trip.
-		if err := r.buy(ctx, m, Need{Now: batch}, mustBuy); err != nil {
+		if err := r.buy(ctx, m, Need{Now: size}, mustBuy); err != nil {
 			return device.Token{}, false, err
 		}
 	}
-}
-
-// buy gets a batch, which is then unsaved. It needs the turn.
-func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, renewal bool) error {
-	account, err := r.account(ctx)
-	if err != nil {
-		return err
-	}
-	known, _ := device.ReadRefills(ctx, r.Storage) // the batch matters more than a sign of a restore
-	err = r.save(ctx, func(w *device.Wallet) {
-		// The batch's note will end both signs of a restore, for every region.
-		if renewal || known.Restored || known.Failed && !r.renewedLately(known) {
-			doubt(w, m)
-		}
-		// A batch that finds the disk full ends with the process. So the wallet is first saved at the size that it will have.
-		makeRoom(w, m, r.Home, need)
-	})
-	if err != nil {
-		return err
-	}
-	p := purchase{epoch: m.Token.Epoch, need: need, matured: known.QuotaAt(r.Home).Ahead[m.Token.Epoch]}
-	err = r.issue(ctx, m, account, &p)
-	r.unsaved = p.tokens
-	if p.refused = errors.Is(err, problem.QuotaExceeded); p.refused {
-		p.refusal, _ = errors.AsType[QuotaError](err)
-		_ = device.UpdateRefills(ctx, r.Storage, func(known *device.Refills) { p.note(known.QuotaAt(r.Home), r.Now()) }) // or it asks again
-	}
-	if err != nil {
-		_ = r.save(ctx, func(*device.Wallet) {}) // which drops the blanks, as the next question would
-		return err
-	}
-	// The batch matters more than its note, which a full disk may refuse.
-	_ = device.NoteBatch(ctx, r.Storage, func(known *device.Refills) {
-		p.note(known.QuotaAt(r.Home), r.Now())
-		if renewal {
-			known.Renewed, known.RenewedEpoch = r.Now(), m.Token.Epoch
-		}
-	})
-	return nil
-}
-
-// save stores any unsaved batch, and a change of the wallet. It needs the turn.
-func (r *Refiller) save(ctx context.Context, change func(*device.Wallet)) error {
-	batch := r.unsaved
-	err := device.Update(ctx, r.Storage, func(st *device.State) error {
-		st.Wallet.Tokens = slices.DeleteFunc(st.Wallet.Tokens, isBlank)
-		Put(&st.Wallet, batch...)
-		st.Wallet.Batches += uint32(min(len(batch), 1))
-		change(&st.Wallet)
-		return nil
-	})
-	if err == nil || batch != nil && !r.surelyLacks(ctx, batch) {
-		r.unsaved = nil
-	}
-	return err
-}
-
-// surelyLacks reports whether a save that failed has left a batch out of the wallet. One that outlasts its context,
-// or fails only in its last step, may store it, and no token may enter the wallet twice.
-func (r *Refiller) surelyLacks(ctx context.Context, batch []device.Token) bool {
-	st, err := device.Read(ctx, r.Storage)
-	return err == nil && ctx.Err() == nil && !slices.ContainsFunc(st.Wallet.Tokens, func(t device.Token) bool {
-		return slices.ContainsFunc(batch, func(bought device.Token) bool { return bytes.Equal(bought.Bytes, t.Bytes) })
-	})
 }
 
 // Refill fetches tokens now unless the wallet holds a whole batch. That is sooner than the schedule would,

@@ -2,8 +2,10 @@ package token
 
 import (
 	"crypto/rand"
+	"crypto/sha3"
 	"errors"
 	"fmt"
+	"io"
 	"math/big"
 	"slices"
 
@@ -45,7 +47,18 @@ func NewRequest(key *PublicKey, n int) (*Request, error) {
 // NewMixedRequest blinds new tokens for several keys, up to MaxBatch in all. An issuer
 // that signs only some signs the first, so the most urgent order goes first. Each
 // token's KeyID says which order it fills.
-func NewMixedRequest(orders ...Order) (*Request, error) {
+func NewMixedRequest(orders ...Order) (*Request, error) { return newRequest(rand.Reader, orders) }
+
+// SeededRequest is NewMixedRequest for a request that a later process can make again, from the same seed and orders.
+// The seed is as secret as the tokens, and must serve no other orders.
+func SeededRequest(seed [32]byte, orders ...Order) (*Request, error) {
+	random := sha3.NewSHAKE256()
+	_, _ = random.Write(append([]byte("blindlot token request v1\n"), seed[:]...)) // it cannot fail
+	return newRequest(random, orders)
+}
+
+// newRequest takes a source of randomness that never fails or reads short.
+func newRequest(random io.Reader, orders []Order) (*Request, error) {
 	if len(orders) == 0 {
 		return nil, errors.New("a batch holds at least one token")
 	}
@@ -59,7 +72,7 @@ func NewMixedRequest(orders ...Order) (*Request, error) {
 		if slices.ContainsFunc(runs, func(run Run) bool { return run.Key == id }) {
 			return nil, problem.New(problem.Malformed, "two token keys of one batch have the same truncated ID")
 		}
-		blinded, err := r.blind(o.Key, o.Count, o.Tag)
+		blinded, err := r.blind(random, o.Key, o.Count, o.Tag)
 		if err != nil {
 			return nil, err
 		}
@@ -70,18 +83,18 @@ func NewMixedRequest(orders ...Order) (*Request, error) {
 }
 
 // blind adds n entries under key, and returns their blinded messages.
-func (r *Request) blind(key *PublicKey, n int, tag [8]byte) ([]Block, error) {
+func (r *Request) blind(random io.Reader, key *PublicKey, n int, tag [8]byte) ([]Block, error) {
 	tokens := make([]Token, n)
 	messages, factors, blinded := make([]Block, n), make([]Block, n), make([]Block, n)
 	for i := range tokens {
 		t := &tokens[i]
 		t.ChallengeDigest, t.KeyID = challengeDigest, key.id
 		var salt [saltSize]byte
-		if rand.Read(t.Nonce[:]); tag != [8]byte{} {
+		if _, _ = random.Read(t.Nonce[:]); tag != [8]byte{} {
 			copy(t.Nonce[:], tag[:])
 		}
-		rand.Read(salt[:])
-		messages[i], factors[i] = t.encodePSS(salt[:]), key.random()
+		_, _ = random.Read(salt[:])
+		messages[i], factors[i] = t.encodePSS(salt[:]), key.random(random)
 		blinded[i] = key.n.Mul(messages[i], key.n.Pow65537(factors[i]))
 	}
 	inverses := key.invertAll(factors, messages)
@@ -96,9 +109,9 @@ func (r *Request) blind(key *PublicKey, n int, tag [8]byte) ([]Block, error) {
 }
 
 // random returns a uniform number below the modulus.
-func (k *PublicKey) random() (x Block) {
-	for rand.Read(x[:]); !k.n.Above(&x); {
-		rand.Read(x[:])
+func (k *PublicKey) random(random io.Reader) (x Block) {
+	for _, _ = random.Read(x[:]); !k.n.Above(&x); {
+		_, _ = random.Read(x[:])
 	}
 	return x
 }
@@ -109,7 +122,7 @@ func (k *PublicKey) random() (x Block) {
 // It returns nil if a factor or a message is not coprime to the modulus: the issuer could
 // see that in the blinded message, and again in the token.
 func (k *PublicKey) invertAll(factors, messages []Block) []Block {
-	product := k.random()
+	product := k.random(rand.Reader)
 	for _, m := range messages {
 		product = k.n.Mul(product, m)
 	}
