@@ -38,8 +38,8 @@ func nameIn(ctx context.Context, key any) string {
 const AnswerHeader = "Blindlot-Answer"
 
 // WithAnswer returns a context whose question's answer outlives the call and the app. The same request under the same name,
-// from any process with this Storage, reads the same answer from its start, with no token, until ten minutes after its end.
-// If the node no longer has it, the question is asked again, so always replace the text that came before.
+// chat name, API key and cache key, from any process with this Storage, reads the same answer from its start, with no token,
+// until ten minutes after its end. If the node no longer has it, the question is asked again, so always replace the text that came before.
 //
 // Nothing stops a named answer, not even Close. The name stays on the device, and a thief of the Storage can read the answer.
 func WithAnswer(ctx context.Context, name string) context.Context {
@@ -66,12 +66,14 @@ func callerOf(req *http.Request) (c chat.Caller) {
 	return c
 }
 
-// holderOf returns what lasts of a key. Of a JWT, which apps renew within a chat, that is its subject.
+// holderOf returns what lasts of a key. Of a JWT, which apps renew within a chat, that is its subject, if it has one.
 func holderOf(key string) string {
 	var claims map[string]jsontext.Value // Some providers write the subject as a number.
 	if parts := strings.Split(key, "."); len(parts) == 3 {
 		if payload, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(parts[1], "=")); err == nil && chat.Decode(payload, &claims) == nil {
-			return string(claims["sub"])
+			if sub := string(claims["sub"]); sub != "" && sub != "null" && sub != `""` {
+				return sub
+			}
 		}
 	}
 	return key

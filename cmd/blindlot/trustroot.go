@@ -78,9 +78,15 @@ func showRoot(ctx context.Context, args []string) error {
 			drafting.DemandPools(&root)
 		}
 	}
+	// It also keeps the app's settings, but for one user's account.
+	device, err := rootfile.LoadDevice(*configFile)
+	if err != nil {
+		return err
+	}
+	device.Root, device.AccountToken = root, ""
 	out := json.NewEncoder(os.Stdout)
 	out.SetIndent("", "  ")
-	return out.Encode(root)
+	return out.Encode(device)
 }
 
 func draftRoot(ctx context.Context, args []string) error {

@@ -5,6 +5,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
 // isDevelopment reports whether a deployment is exempt from what production needs: its
@@ -14,7 +15,7 @@ func (j *job) isDevelopment() bool {
 		return true
 	}
 	if data := j.existing(publicFile(App, trustRootFile)); data != nil {
-		var first device
+		var first trustroot.Device
 		if config.Decode(trustRootFile, data, &first) == nil && first.Development() {
 			return true
 		}
@@ -42,7 +43,7 @@ func MarkDevelopment(f Folder, t *topology.Topology) error {
 
 // markDevelopment marks the trust root in a file, if there is such a file and it can be read.
 func (j *job) markDevelopment(path string) {
-	var content device
+	var content trustroot.Device
 	if config.Decode(path, j.existing(path), &content) == nil && !content.Development() {
 		content.MarkDevelopment()
 		j.writeJSON(path, content)

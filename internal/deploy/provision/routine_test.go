@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/base/config/configfile"
 	"larchmere.example/blindlot/internal/deploy/authority"
 	"larchmere.example/blindlot/internal/deploy/topology"
 	"larchmere.example/blindlot/internal/operator/controller"
@@ -94,14 +95,29 @@ func TestProductionRefusesDevelopmentDefaults(t *testing.T) {
 	for _, p := range Parties(top) {
 		must(t, Machines(f, top, p, Options{}))
 	}
-	var shipped device
+	var shipped trustroot.Device
 	must(t, config.Load(f.Device(), &shipped))
 	if shipped.Development() || shipped.AccountToken != "" || shipped.MinApprovalSerial() != 1 {
 		t.Errorf("a production device has %s", shipped.Extensions)
 	}
+	if _, err := rootfile.Load(f.Device()); err != nil || !shipped.RequireChatNames {
+		t.Errorf("a production device has %+v, and tools read it with %v", shipped.Settings, err)
+	}
+	if _, err := drafting.WantedRoot(&shipped.Root, f.Device()); err != nil {
+		t.Error(err)
+	}
+	// The app team may turn that off.
+	shipped.RequireChatNames = false
+	must(t, configfile.Save(f.Device(), shipped))
+	must(t, Machines(f, top, App, Options{}))
+	if must(t, config.Load(f.Device(), &shipped)); shipped.RequireChatNames {
+		t.Error("provisioning has changed the app team's choice")
+	}
 	f = Folder(t.TempDir())
 	must(t, All(f, top, Options{}))
-	must(t, config.Load(f.Device(), &shipped))
+	if must(t, config.Load(f.Device(), &shipped)); shipped.RequireChatNames {
+		t.Error("a development device demands names")
+	}
 	if !shipped.Development() {
 		t.Error("a fleet with every key in one folder is not marked")
 	}

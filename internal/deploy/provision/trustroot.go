@@ -23,12 +23,6 @@ const proposedRootFile = "trust-root.proposed.json"
 
 const developmentAccountLife = 10 * 365 * 24 * time.Hour
 
-// A device is the content of device.json.
-type device struct {
-	trustroot.Root
-	AccountToken string `json:"account_token,omitempty"`
-}
-
 // trustRoot writes the first trust root and device.json, once. Installed apps follow only
 // signed successors, so a later change of topology yields a proposal for one.
 func (j *job) trustRoot() {
@@ -61,7 +55,9 @@ func (j *job) trustRoot() {
 		j.writeJSON(path, root)
 	}
 	if shipped == nil || j.opts.NewTrustRoot || j.existing(deviceFile) == nil {
-		j.writeJSON(deviceFile, device{*root, j.developmentAccount()})
+		// Only named chats keep a seat to its fair share, so an app must choose to send others.
+		settings := trustroot.Settings{AccountToken: j.developmentAccount(), RequireChatNames: !j.development}
+		j.writeJSON(deviceFile, trustroot.Device{Root: *root, Settings: settings})
 	} else if j.development {
 		j.markDevelopment(deviceFile)
 	}

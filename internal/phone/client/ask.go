@@ -31,7 +31,8 @@ const (
 var ErrTooLarge = call.Wrap(call.TooLarge, errors.New("the question is over the limit"))
 
 var errUnnamed = call.Errorf(call.Rejected,
-	`this app's configuration has "require_chat_names", and the request names no chat: give it a Blindlot-Chat header, or use WithChat`)
+	`this app's configuration has "require_chat_names", and the request names no chat: `+
+		`give it a Blindlot-Chat header or use WithChat, with one name for all of the chat's turns and retries, and a new one for each new chat`)
 
 // A Question is what an app asks.
 type Question struct {
@@ -116,7 +117,6 @@ func (q Question) clean() (call.Question, error) {
 		encoding.Go(func() { body, c.Prompt = request.EncodeTurn() })
 		describeChat(request, &c)
 		q.Fields = cmp.Or(q.Fields, caller)
-		c.Caller = sha256.Sum256(fmt.Appendf(nil, "%q %q %q", q.Headers, q.Fields, q.ChatName))
 		encoding.Wait()
 		c.Model = cmp.Or(string(request.Model), q.Model)
 	case q.Path == "":
@@ -137,6 +137,7 @@ func (q Question) clean() (call.Question, error) {
 	if !c.Chat {
 		c.Content = draw.Single(head.Path, body)
 	}
+	c.Caller = sha256.Sum256(fmt.Appendf(nil, "%t %q %q %q", q.Chat, q.Headers, q.Fields, q.ChatName))
 	c.Content = c.Content.Named(q.ChatName).From(sha256.Sum256(fmt.Appendf(nil, "%q %q", q.Headers.Lasting, q.Fields.Lasting)))
 	return c, nil
 }

@@ -44,13 +44,7 @@ func ParseConfig(data []byte) (*Config, error) {
 }
 
 func parseConfig(name string, data []byte) (*Config, error) {
-	var file struct {
-		trustroot.Root
-		AccountToken string          `json:"account_token"`
-		Regions      []string        `json:"regions"`
-		Linger       strict.Duration `json:"linger"`
-		RequireNames bool            `json:"require_chat_names"`
-	}
+	var file trustroot.Device
 	if err := strict.Decode(name, data, &file); err != nil {
 		return nil, call.Wrap(call.InvalidConfig, err)
 	}
@@ -59,14 +53,14 @@ func parseConfig(name string, data []byte) (*Config, error) {
 		known = append(known, r.Name)
 	}
 	unknown := func(region string) bool { return region == "" || !slices.Contains(known, region) }
-	if file.Regions != nil && (len(file.Regions) == 0 || slices.ContainsFunc(file.Regions, unknown)) {
+	if file.AllowedRegions != nil && (len(file.AllowedRegions) == 0 || slices.ContainsFunc(file.AllowedRegions, unknown)) {
 		return nil, call.Errorf(call.InvalidConfig, `%s: key "regions": want one or more of the trust root's, which has %s`, name, cmp.Or(strings.Join(known, ", "), "none"))
 	}
 	linger := time.Duration(file.Linger)
 	if linger > timing.MaxLinger {
 		return nil, call.Errorf(call.InvalidConfig, `%s: key "linger": must be at most %v`, name, timing.MaxLinger)
 	}
-	return &Config{&file.Root, file.AccountToken, file.Regions, linger, sync.OnceValue(file.CertPool), file.RequireNames}, nil
+	return &Config{&file.Root, file.AccountToken, file.AllowedRegions, linger, sync.OnceValue(file.CertPool), file.RequireChatNames}, nil
 }
 
 // NewTransport returns a transport for an app that must change how the client dials. It sends nothing that tells

@@ -29,7 +29,7 @@ func (c *Client) lookUp(ctx context.Context, name string, q *call.Question) (n n
 		return n, err
 	}
 	q.Request.Head.Header = append(q.Request.Head.Header, layout.Named)
-	asked := fmt.Appendf(nil, "%q %q %q %x", name, q.Model, q.Request.Head.Path, sha256.Sum256(q.Request.Body))
+	asked := fmt.Appendf(nil, "%x %q %q %q %x", q.Caller, name, q.Model, q.Request.Head.Path, sha256.Sum256(q.Request.Body))
 	if q.Named, n.own.Key = true, st.AnswerKey(q.Content.Sender(), sha256.Sum256(asked)); q.After != nil {
 		return n, nil
 	}

@@ -41,9 +41,7 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 	type unchecked trustroot.Root // has no Validate method, which the missing keys would fail
 	var file struct {
 		unchecked
-		AccountToken string          `json:"account_token"`
-		Regions      []string        `json:"regions"`
-		Linger       config.Duration `json:"linger"`
+		trustroot.Settings
 	}
 	if err := config.Load(path, &file); err != nil {
 		return nil, err

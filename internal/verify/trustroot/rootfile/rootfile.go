@@ -10,18 +10,18 @@ import (
 
 // Load reads a trust root from its own file or from a device's config.
 func Load(path string) (*trustroot.Root, error) {
-	var file struct {
-		trustroot.Root
-		AccountToken string          `json:"account_token"`
-		Regions      []string        `json:"regions"`
-		Linger       strict.Duration `json:"linger"`
-	}
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = strict.Decode(path, data, &file)
-	}
+	file, err := LoadDevice(path)
 	if err != nil {
 		return nil, err
 	}
 	return &file.Root, nil
+}
+
+// LoadDevice is Load, with any settings that the file has.
+func LoadDevice(path string) (file trustroot.Device, _ error) {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = strict.Decode(path, data, &file)
+	}
+	return file, err
 }
