@@ -49,7 +49,7 @@ func parseConfig(name string, data []byte) (*Config, error) {
 		return nil, call.Wrap(call.InvalidConfig, err)
 	}
 	var known []string
-	for _, r := range file.Root.Regions() {
+	for _, r := range file.Regions() {
 		known = append(known, r.Name)
 	}
 	unknown := func(region string) bool { return region == "" || !slices.Contains(known, region) }
