@@ -338,6 +338,13 @@ groups:
         annotations:
           summary: "A shard refuses the token key in use, and the next key cannot take over."
           runbook_url: "{{ $externalLabels.repository_url }}docs/operations/runbook.md#tokenkeystuck"
+      - alert: TokenRotationHeld
+        expr: "max(blindlot_controller_token_rotation_held) == 1"
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The token key is due, and stays because the log's leader does not hear a ledger shard vote."
+          runbook_url: "{{ $externalLabels.repository_url }}docs/operations/runbook.md#tokenrotationheld"
       - alert: ShardLeftOut
         expr: "max(blindlot_controller_shards_left_out) > 0"
         for: 1h

@@ -298,6 +298,7 @@ tests:
       - {series: 'blindlot_controller_ledger_breaks', values: 0x70 1x330}
       - {series: 'blindlot_controller_stand_in_seconds', values: 0x70 3540-60x58 0x270}
       - {series: 'blindlot_controller_token_key_stuck', values: 0x70 1x10 0x320}
+      - {series: 'blindlot_controller_token_rotation_held', values: 0x62 1x20 0x320}
       - {series: 'blindlot_controller_shards_left_out', values: 0x70 1x330}
       - {series: 'blindlot_controller_shards_trusting_disks', values: 1x400}
       - {series: 'blindlot_canary_answered_timestamp_seconds', values: 0+60x400}
@@ -307,7 +308,7 @@ tests:
         exp_samples: []
       - eval_time: 75m
         expr: *firing
-        exp_samples: [{labels: '{alertname="LedgerBreak"}', value: 1}, {labels: '{alertname="StandInKey"}', value: 1}, {labels: '{alertname="TokenKeyStuck"}', value: 1}]
+        exp_samples: [{labels: '{alertname="LedgerBreak"}', value: 1}, {labels: '{alertname="StandInKey"}', value: 1}, {labels: '{alertname="TokenKeyStuck"}', value: 1}, {labels: '{alertname="TokenRotationHeld"}', value: 1}]
       - eval_time: 390m
         expr: *firing
         exp_samples: [{labels: '{alertname="ShardLeftOut"}', value: 1}, {labels: '{alertname="LedgerUpgradeUnfinished"}', value: 1}]

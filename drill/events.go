@@ -139,7 +139,7 @@ func (c *conductor) action(e workload.Event) func(context.Context, *step) error 
 	case e.Do == workload.RotateTokenKey:
 		return func(ctx context.Context, _ *step) error {
 			rotated, err := c.rig.Operator().RotateKey(ctx, api.TokenKey, false)
-			if err == nil && !rotated.WaitsUntil.IsZero() {
+			if err == nil && !rotated.WaitsUntil.IsZero() && rotated.HeldBecause == "" {
 				return fmt.Errorf("the token key is promised until %s", rotated.WaitsUntil)
 			}
 			return err

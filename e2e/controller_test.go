@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/platform"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -53,7 +54,7 @@ func TestOnePlatformCannotSpeakForTheFleet(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	rogue := api.NewPlatformClient(cfg.Mirror.Logs, must(mtls.Load(cfg.TLS)))
+	rogue := api.NewPlatformClient(cfg.Mirror.Logs, must(mtls.Load(cfg.TLS)), serve.NewEnv(cfg.Name))
 	defer rogue.Close()
 	rogue.Beat(ctx, func() api.Heartbeat { return beat }, nil, func(api.Orders) { cancel() })
 

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/gateway"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/checkpoint"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -100,7 +101,7 @@ func TestSimulatedGateways(t *testing.T) {
 	var reports, failed, places, doubted atomic.Int64
 	for g := range *simulatedGateways {
 		id := issue(mtls.Holder{Peer: mtls.Peer{Role: mtls.Gateway, Name: fmt.Sprint("simulated-", g)}})
-		control, client, held := api.NewGatewayClient(cfg.Mirror.Logs, id), mirror.LogClient(id), new(atomic.Uint64)
+		control, client, held := api.NewGatewayClient(cfg.Mirror.Logs, id, serve.NewEnv(cfg.Name)), mirror.LogClient(id), new(atomic.Uint64)
 		control.Zone = topology.ZoneName(1 + g%3)
 		go func() {
 			_ = sleep.For(ctx, rand.N(5*time.Second))

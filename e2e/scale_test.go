@@ -58,7 +58,7 @@ func startLargeFleet(t *testing.T) largeFleet {
 		f.kill(p.Name)
 		var cfg gateway.Config
 		ok(t, config.Load(f.Config(p.Name), &cfg))
-		control := api.NewGatewayClient(f.op.Config.Logs, must(mtls.Load(cfg.TLS)))
+		control := api.NewGatewayClient(f.op.Config.Logs, must(mtls.Load(cfg.TLS)), serve.NewEnv(cfg.Name))
 		go func() {
 			for sleep.For(t.Context(), servertiming.GatewayReport) == nil {
 				control.Report(t.Context(), api.Report{Reached: manifest.FirstSeats(f.seats)})
@@ -202,7 +202,8 @@ func TestSimulatedPlatforms(t *testing.T) {
 	for seat := first; seat < first+n; seat++ {
 		name := fmt.Sprint("simulated-", seat)
 		id := issue(mtls.Holder{Peer: mtls.Peer{Role: mtls.Platform, Name: name}, Seats: []uint32{uint32(seat)}})
-		control, env := api.NewPlatformClient(cfg.Mirror.Logs, id), serve.NewEnv(name)
+		env := serve.NewEnv(name)
+		control := api.NewPlatformClient(cfg.Mirror.Logs, id, env)
 		env.Log = slog.New(slog.DiscardHandler)
 		log := must(mirror.NewSparing(cfg.Mirror, id, control.HTTP(), config.Path(filepath.Join(dir, name)), env))
 		wg.Go(func() { log.Run(t.Context()) })

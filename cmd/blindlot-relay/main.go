@@ -29,7 +29,7 @@ func main() {
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	relay.Tune(ctx)
 	certificates := func(c relay.Config) daemon.Certificates {
-		return daemon.Certificates{Public: c.Public, Logs: c.Mirror.Logs}
+		return daemon.Certificates{Public: c.Public}
 	}
 	if err := daemon.Run(ctx, *file, daemon.ProcessEnv(time.Now), certificates, relay.Run); err != nil {
 		fmt.Fprintln(os.Stderr, "blindlot-relay:", err)

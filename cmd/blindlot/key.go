@@ -33,6 +33,10 @@ func rotateKey(ctx context.Context, op *api.Operator, kind api.KeyKind, stolen b
 		fmt.Printf("The next %s key is in use.\n", kind)
 		return nil
 	}
+	if rotated.HeldBecause != "" {
+		fmt.Printf("The %s key stays for now: %s. The controller will replace it as soon as they are heard.\n", kind, rotated.HeldBecause)
+		return nil
+	}
 	fmt.Printf("The %s key is promised to phones until %s. The controller will replace it then.\n", kind, rotated.WaitsUntil.UTC().Format(time.RFC3339))
 	return nil
 }

@@ -73,6 +73,9 @@ func printLives(w io.Writer, s *api.LedgerStatus) {
 	if s.KeyWaits != "" {
 		fmt.Fprintf(w, "  A SHARD REFUSES THE TOKEN KEY, and %s\n", s.KeyWaits)
 	}
+	if s.RotationHeld != "" {
+		fmt.Fprintf(w, "  THE TOKEN KEY IS OVERDUE: %s\n", s.RotationHeld)
+	}
 	switch u := s.Upgrade; {
 	case u == nil:
 	case len(u.Unconfirmed) > 0:

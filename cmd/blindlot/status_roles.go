@@ -137,6 +137,9 @@ func (s *clusterStatus) judge(now time.Time) {
 		s.note(true, "%v, so cannot tell whether seats are live", errNoController)
 		return
 	}
+	if l := s.Fleet.Ledger; l != nil {
+		s.note(l.RotationHeld != "", "the token key cannot rotate: %s", l.RotationHeld)
+	}
 	s.note(s.Fleet.FleetUnheard, "most seats cannot be heard")
 	s.note(s.Fleet.Pools == nil && s.Fleet.Live < max(s.Fleet.Floor, 1), "too few seats are live for phones to ask")
 	for _, p := range s.Fleet.Pools {

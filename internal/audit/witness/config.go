@@ -40,6 +40,9 @@ type Peer struct {
 	Key checkpoint.WitnessKey `json:"key"`
 }
 
+// LogServers implements serve.LogUser. A witness is a party of its own, and calls none.
+func (Config) LogServers() serve.LogServers { return serve.LogServers{} }
+
 // Validate reports the first key that is missing or makes no sense.
 func (c Config) Validate() error {
 	switch err := c.Config.Validate(); {

@@ -83,19 +83,12 @@ func offline[C any](create func(C) error) func(context.Context, C) error {
 func certificates(c daemon.Config) (certs daemon.Certificates) {
 	switch c := c.(type) {
 	case relay.Config:
-		certs.Public, certs.Logs = c.Public, c.Mirror.Logs
+		certs.Public = c.Public
 	case issuer.Config:
-		certs.Public, certs.Logs = c.Public, c.Mirror.Logs
+		certs.Public = c.Public
 	case witness.Config:
 		certs.Public = c.Public
-	case gateway.Config:
-		certs.Logs = c.Mirror.Logs
-	case ledger.Config:
-		certs.Logs = c.Mirror.Logs
-	case controller.Config:
-		certs.Logs = c.Peers
 	case platform.Config:
-		certs.Logs = c.Mirror.Logs
 		for _, seat := range c.Seats {
 			certs.Seats = append(certs.Seats, seat.Cert)
 		}

@@ -58,6 +58,9 @@ const (
 	defaultKeyLife = 24 * time.Hour
 )
 
+// LogServers implements serve.LogUser.
+func (c Config) LogServers() serve.LogServers { return serve.LogServers{Replicas: c.Peers} }
+
 // Validate reports the first key that is missing or makes no sense.
 func (c Config) Validate() error {
 	switch p := c.Controller; {

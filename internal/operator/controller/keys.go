@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/keys"
+	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -34,10 +35,10 @@ type publicKeys struct {
 	absent map[api.KeyKind]map[keys.Name]time.Time
 }
 
-func newPublicKeys(p Policy, id *mtls.Identity, log *slog.Logger) *publicKeys {
+func newPublicKeys(p Policy, id *mtls.Identity, logger *slog.Logger) *publicKeys {
 	k := &publicKeys{
-		gateways: keys.NewCoordinator(mtls.Gateway, id, log),
-		issuers:  keys.NewCoordinator(mtls.Issuer, id, log),
+		gateways: keys.NewCoordinator(mtls.Gateway, id, logger),
+		issuers:  keys.NewCoordinator(mtls.Issuer, id, logger),
 		absent:   map[api.KeyKind]map[keys.Name]time.Time{},
 	}
 	k.supplies = map[api.KeyKind]keySupply{api.GatewayKey: k.gateways, api.TokenKey: k.issuers}
@@ -56,6 +57,18 @@ func (k *publicKeys) run(ctx context.Context) {
 	running.Go(func() { k.gateways.Run(ctx) })
 	running.Go(func() { k.issuers.Run(ctx) })
 	running.Wait()
+}
+
+// IssuersReached implements log.App. One lost poll changes nothing, so that busy issuers do not move the lead.
+func (c *controller) IssuersReached() log.Share {
+	const memory = 10 * time.Second
+	switch answering, all := c.keys.issuers.Answering(memory); {
+	case 2*answering > all:
+		return log.Most
+	case answering > 0:
+		return log.Some
+	}
+	return log.None
 }
 
 // lost returns those of the listed keys that no machine has had for lostAfter.

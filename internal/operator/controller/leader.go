@@ -50,8 +50,11 @@ type leader struct {
 	// shards and upgrade are what this leader has heard of the ledger.
 	shards  shardWatch
 	upgrade upgradeWatch
-	began   time.Time
-	state   atomic.Pointer[state] // the last one committed; never changed in place
+	uptimes uptimes
+	// rotationHeld is the last step's api.LedgerStatus.RotationHeld.
+	rotationHeld atomic.Pointer[string]
+	began        time.Time
+	state        atomic.Pointer[state] // the last one committed; never changed in place
 	// root is the one that phones will hold once they have the last entry, which may still wait for witnesses.
 	root atomic.Pointer[trustroot.Root]
 	// lost holds the digest of each release's binary that no replica in reach has.
@@ -271,6 +274,9 @@ func (l *leader) commit(ctx context.Context, d *draft, logManifest bool) error {
 		// The commit point. If the outcome is unknown, the next term reads it back.
 		if err := l.term.Append(ctx, entries, d.encoded.fleet); err != nil {
 			return err
+		}
+		if len(entries) > 0 {
+			d.newKeys = keysChanged(d.base.manifest, d.manifest, l.witnessed())
 		}
 		if lives.In(d.manifest).Required { // so the fleet can no longer go back to release 3c689641
 			l.term.AllowPatches()

@@ -102,6 +102,14 @@ func (s ledgerStory) run(d time.Duration) {
 	}
 }
 
+// passHeard is run for long times: the shards report, and the leader looks, only every ten minutes.
+func (s ledgerStory) passHeard(d time.Duration) {
+	for range d / (10 * time.Minute) {
+		time.Sleep(10*time.Minute - founding.ReportEvery)
+		s.run(founding.ReportEvery)
+	}
+}
+
 func (s ledgerStory) mapped() []uint16 {
 	e, _ := s.m.LedgerEpoch(manifest.Tokens, s.m.Token.Epoch)
 	return e.Shards
@@ -129,6 +137,7 @@ func TestThreeBreaksInAKeysFirstHourCostSecondsAndAFourthWaits(t *testing.T) {
 			s.shards[0].stop(false)
 			s.run(4 * time.Second)
 			s.want(2+uint32(n), 2, n)
+			s.run(loopLife) // Breaks that come closer are a crash loop.
 		}
 		s.shards[0].stop(false)
 		if s.run(time.Minute); s.served() || *s.l.shards.keyWaits.Load() == "" {
@@ -282,10 +291,12 @@ func TestAReplicaSpeaksForOnePlace(t *testing.T) {
 func TestANewShardThatTakesARetiredNumberBeginsAboveItsLives(t *testing.T) {
 	withShards(t, 2, func(s ledgerStory) {
 		s.l.cfg.Controller.Shards = []uint16{0}
-		s.pass(4 * 24 * time.Hour)
+		s.shards[1].down = true
+		s.passHeard(4 * 24 * time.Hour)
 		if len(lives.In(s.m).Lives) != 1 {
 			s.t.Fatalf("%+v", lives.In(s.m))
 		}
+		s.shards[1].down = false
 		s.shards[1].stop(true)
 		if s.run(2 * time.Second); !s.shards[1].voting || lives.Of(s.m, 1).Origin != lives.New || lives.Of(s.m, 1).Number != 3 {
 			s.t.Fatalf("%+v", lives.In(s.m))

@@ -183,7 +183,7 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 		if well := first.Smaller().Answering(l.picture(first)); next.MinLiveSeats > max(well, d.root.MinLiveSeats) {
 			return problem.New(problem.Conflict, "its floor of %d is over the %d seats that are well", next.MinLiveSeats, well)
 		}
-		if err := cmp.Or(d.checkApprovalUnder(next), d.checkEnrolled(next)); err != nil {
+		if err := cmp.Or(d.checkApprovalUnder(next), d.checkEnrolled(next), l.checkLifetime(d, next)); err != nil {
 			return err
 		}
 		logged.Index = d.log(entry)
@@ -192,7 +192,7 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 		}
 		d.root = next
 		amend.AddRoot(d.manifest, logged.Index, entry)
-		d.lengthenPromises()
+		d.followLifetime(d.base.root)
 		return d.followApproval()
 	})
 	return logged, err

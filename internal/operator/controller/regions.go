@@ -6,6 +6,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
+	"larchmere.example/blindlot/internal/operator/ledger/spendable"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -104,8 +105,7 @@ func withNewRegions(e homes.Epoch, next homes.List) homes.Epoch {
 
 // takesTokens reports whether the epoch of the token key in use has a home for a region.
 func takesTokens(m *manifest.Manifest, tag pool.Tag) bool {
-	inUse, _ := homes.Find(homes.Epochs(m), manifest.Tokens, m.Token.Epoch)
-	return inUse.Homes.Shards(tag) != nil
+	return len(spendable.In(m, tag).Mapped) > 0
 }
 
 // checkRegions refuses an approval that would send phones to a new region in which no question can be paid for.

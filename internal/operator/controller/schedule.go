@@ -2,11 +2,13 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -83,23 +85,6 @@ func promise(now time.Time, root *trustroot.Root) (from, until time.Time) {
 	return from, from.Add(root.KeyLifetime() + time.Second - 1).Truncate(time.Second)
 }
 
-// lengthenPromises brings the keys in use up to the least lifetime of a new trust
-// root, under which phones would otherwise refuse them.
-func (d *draft) lengthenPromises() {
-	lengthen := func(notBefore time.Time, keepUntil *time.Time) {
-		if _, until := promise(notBefore, d.root); until.After(*keepUntil) {
-			*keepUntil = until
-		}
-	}
-	lengthen(d.manifest.Gateway.NotBefore, &d.manifest.Gateway.KeepUntil)
-	promised := &d.manifest.Token
-	if d.manifest.StandIn {
-		promised = &d.manifest.TokenAccepted[len(d.manifest.TokenAccepted)-1]
-	}
-	lengthen(promised.NotBefore, &promised.KeepUntil)
-	d.manifest.Token.KeepUntil = promised.KeepUntil
-}
-
 // renewPromise moves a gateway key's promise ahead, but never past the key's end.
 func (s *succession) renewPromise(now time.Time) {
 	if s.kind != api.GatewayKey || s.inUse.KeepUntil.After(now.Add(promiseAhead)) {
@@ -116,13 +101,13 @@ func (s *succession) renewPromise(now time.Time) {
 // ledger epochs, and founds lives. What cannot happen yet is tried again at the next step.
 func (l *leader) followSchedule(_ context.Context, d *draft) {
 	l.listShards(d.manifest)
-	shards := l.judgeShards(d.manifest)
+	shards := l.judgeShards(d)
 	for _, kind := range keyKinds {
 		s := l.cfg.Controller.succession(d.manifest, kind)
 		if kind == api.TokenKey {
 			l.answerBreak(d, &s, shards)
 		}
-		l.advance(d, &s, false)
+		l.advance(d, &s, shards, false)
 		s.writeTo(d.manifest)
 	}
 	l.followKeys(d.manifest, shards)
@@ -130,7 +115,7 @@ func (l *leader) followSchedule(_ context.Context, d *draft) {
 
 // followKeys brings the epochs and the lives in line with m's keys, so that one manifest names a key, maps its epoch and gives that to the shards.
 func (l *leader) followKeys(m *manifest.Manifest, shards verdict) {
-	l.ledgerPolicy(m).openEpochs(m, l.witnessed(), shards.leftOut)
+	shards.policy.openEpochs(m, l.witnessed(), shards.leftOut)
 	l.stepLives(m)
 }
 
@@ -146,29 +131,57 @@ func (l *leader) rotate(d *draft, order api.Rotation) (api.Rotated, error) {
 		return api.Rotated{}, nil
 	}
 	l.listShards(d.manifest)
-	shards := l.judgeShards(d.manifest)
-	s.retiring = true
-	if !l.advance(d, &s, order.Stolen) {
+	shards := l.judgeShards(d)
+	s.retiring, s.patient = true, !order.Stolen && (s.patient || !s.retiring)
+	if !l.advance(d, &s, shards, order.Stolen) {
 		return api.Rotated{}, problem.New(problem.Unavailable, "the next %s keys have yet to be stored on over half of the machines that use them, counting all regions", order.Kind)
 	}
 	s.writeTo(d.manifest)
 	l.followKeys(d.manifest, shards)
+	if held := l.holdUp(d, &s, shards); held != "" {
+		if time.Since(l.began) < founding.Lapse {
+			return api.Rotated{}, problem.New(problem.Unavailable, "the log's new leader has yet to hear the ledger")
+		}
+		return api.Rotated{WaitsUntil: s.heldUntil(), HeldBecause: held}, nil
+	}
 	if s.retiring {
 		return api.Rotated{WaitsUntil: s.due(d.root)}, nil
 	}
 	return api.Rotated{}, nil
 }
 
+// holdUp says why a token key that is due must stay, or returns "". Only a shard that this leader hears is given the next
+// epoch, so any other would refuse every new token. A region is waited for until heldUntil, and then closes.
+// If no shard at all would take the next key, the wait has no end, since the change could only stop every question.
+func (l *leader) holdUp(d *draft, s *succession, shards verdict) string {
+	const why = "shards %v of the ledger are not heard to vote, and would refuse the next key"
+	switch now := l.witnessed(); {
+	case s.kind != api.TokenKey, len(shards.unready) == 0, s.retiring && !s.patient, now.Before(s.due(d.root)):
+		return ""
+	case !shards.anyReady:
+		return fmt.Sprintf(why, shards.unready)
+	case now.Before(s.heldUntil()):
+		return fmt.Sprintf(why+", which comes without them at %s", shards.unready, s.heldUntil().UTC().Format(time.RFC3339))
+	}
+	return ""
+}
+
 // advance brings a succession up to date, and first discards all its coming keys if told
 // to. It reports false if that must wait for the role's machines. Keys are discarded only
 // together with naming new ones, so epochs keep rising and none is ever named twice.
-func (l *leader) advance(d *draft, s *succession, discard bool) bool {
+func (l *leader) advance(d *draft, s *succession, shards verdict, discard bool) bool {
 	supply, listed := l.keys.supplies[s.kind], s.listed()
 	lost := l.keys.lost(s.kind, listed)
-	s.retiring = s.retiring || lost[s.name()]
+	if lost[s.name()] {
+		s.retiring, s.patient = true, false
+	}
 	s.renewPromise(d.now)
 
-	due, kept := !l.witnessed().Before(s.due(d.root)), s.coming
+	held := l.holdUp(d, s, shards)
+	if s.kind == api.TokenKey {
+		l.rotationHeld.Store(&held)
+	}
+	due, kept := !l.witnessed().Before(s.due(d.root)) && held == "", s.coming
 	if discard {
 		kept = nil
 	}

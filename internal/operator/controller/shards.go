@@ -11,10 +11,6 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
-// mapAwayAfter is how long a shard must stay stopped before an epoch begins without it, which costs every phone its tokens.
-// It leaves a shard that was away for 10 s the time to vote again.
-const mapAwayAfter = 11 * time.Second
-
 // A gatewayWord is what one gateway last said of its shards.
 type gatewayWord struct {
 	voting, stopped []uint16
@@ -56,59 +52,6 @@ func (w *shardWatch) saidStopped(p Policy, region Region, shard uint16, now time
 	return 2*(reach+miss) >= expected && miss > reach
 }
 
-// A verdict says what the shards' state means for the token key.
-type verdict struct {
-	// needsKey says that a shard of the epoch in use will take none of its tokens, and that a new epoch would cure that.
-	needsKey bool
-	// leftOut has the shards that an epoch which began now would not get.
-	leftOut []uint16
-}
-
-// judgeShards gives the verdict on the shards, and keeps the time for which each has been stopped.
-func (l *leader) judgeShards(m *manifest.Manifest) (v verdict) {
-	w, p, now := &l.shards, l.policy(), time.Now()
-	record := lives.In(m)
-	inUse, _ := homes.Find(homes.Epochs(m), manifest.Tokens, m.Token.Epoch)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-
-	stopped := map[uint16]time.Time{}
-	for _, region := range p.regions() {
-		mapped := inUse.Homes.Shards(p.tagOf(region))
-		shards := slices.DeleteFunc(p.shardsOf(m), func(shard uint16) bool {
-			return !slices.Contains(mapped, shard) && (!slices.Contains(p.Shards, shard) || !slices.Contains(region.Shards, shard))
-		})
-		// A shard is sound if this leader hears it vote and the gateways reach it.
-		unsound := slices.DeleteFunc(slices.Clone(shards), func(shard uint16) bool {
-			return w.shard(shard).Votes(now, record.Of(m, shard)) && !w.saidStopped(p, region, shard, now)
-		})
-		soundNext := slices.ContainsFunc(shards, func(shard uint16) bool { return !slices.Contains(unsound, shard) && slices.Contains(p.Shards, shard) })
-		canSpare := soundNext && 2*len(unsound) <= len(shards)
-		for _, shard := range shards {
-			life, isMapped := record.Of(m, shard), slices.Contains(mapped, shard)
-			switch {
-			case isMapped && life.First > inUse.Number && w.shard(shard).Votes(now, life):
-				// The other shards get the time to show that they still vote, and so get the next epoch with its key.
-				v.needsKey = v.needsKey || now.Sub(w.broke) > founding.ReportEvery
-			case !canSpare || !slices.Contains(unsound, shard):
-			case !isMapped && !life.TrustsDisks(): // replicas in life 0 may be of a release that sends no reports
-				v.leftOut = append(v.leftOut, shard)
-			case w.shard(shard).Returning(now, life): // founding its next life takes seconds more, and loses no token
-			case w.saidStopped(p, region, shard, now), life.Last < inUse.Number && isMapped: // only a shard that this leader hears gets the epoch
-				since, was := w.stopped[shard]
-				if !was {
-					since = now
-				}
-				if stopped[shard] = since; now.Sub(since) >= mapAwayAfter {
-					v.leftOut, v.needsKey = append(v.leftOut, shard), v.needsKey || isMapped
-				}
-			}
-		}
-	}
-	w.stopped = stopped
-	return v
-}
-
 // mostlyLost reports whether half or more of some home's shards in a token epoch have broken since, or are among those left out.
 func mostlyLost(m *manifest.Manifest, epoch uint32, leftOut []uint16) bool {
 	record := lives.In(m)
@@ -130,6 +73,9 @@ func (l *leader) describeLedger() *api.LedgerStatus {
 	}
 	if waits := l.shards.keyWaits.Load(); waits != nil {
 		status.KeyWaits = *waits
+	}
+	if held := l.rotationHeld.Load(); held != nil {
+		status.RotationHeld = *held
 	}
 	if !record.Required {
 		status.Upgrade = l.upgrade.describe()
@@ -171,6 +117,7 @@ func (c *controller) registerLedgerMetrics() {
 	}
 	gauge("ledger_breaks", "How often phones lost their tokens today because a shard broke or stayed stopped.", func(s *api.LedgerStatus) int { return s.Breaks })
 	gauge("token_key_stuck", "1 while a shard refuses the token key in use, and the next cannot take over.", func(s *api.LedgerStatus) int { return min(len(s.KeyWaits), 1) })
+	gauge("token_rotation_held", "1 while the token key is due, and stays because a shard could not take the next.", func(s *api.LedgerStatus) int { return min(len(s.RotationHeld), 1) })
 	gauge("stand_in_seconds", "For how much longer a stand-in keeps phones of earlier releases from the token key in use, or 0.", func(s *api.LedgerStatus) int {
 		if s.StandInUntil.IsZero() {
 			return 0

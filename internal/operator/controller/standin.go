@@ -15,7 +15,7 @@ import (
 // present key is promised, the next stands in for it. The key was named long ago, so no majority of issuers is needed.
 func (l *leader) answerBreak(d *draft, s *succession, shards verdict) {
 	promiseOver := !l.witnessed().Before(s.inUse.KeepUntil)
-	successor, skipped, waits := keys.Public{}, 0, ""
+	successor, skipped, waits := keys.Public{}, 0, shards.settling
 	if shards.needsKey {
 		successor, skipped, waits = l.successor(d, s, shards.leftOut)
 	}
@@ -31,7 +31,7 @@ func (l *leader) answerBreak(d *draft, s *succession, shards verdict) {
 		record.CountBreak(dayOf(l.witnessed()))
 		lives.Set(d.manifest, record)
 		l.env.Log.Warn("a ledger shard has broken or stays stopped, so the next token key comes into use", "epoch", s.inUse.Epoch, "stand_in", s.standIn)
-	case s.standIn && promiseOver && !s.retiring:
+	case s.standIn && promiseOver && (!s.retiring || l.holdUp(d, s, shards) != ""):
 		// Phones that know no stand-ins get the key now. The others pay with it already, so the debt stays.
 		s.previous, s.standIn = s.previous[len(s.previous)-1:], false
 		s.inUse.NotBefore, s.inUse.KeepUntil = promise(d.now, d.root)

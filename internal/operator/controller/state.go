@@ -25,6 +25,7 @@ type state struct {
 	manifest *manifest.Manifest // nil in an empty log
 	root     *trustroot.Root
 	encoded  struct{ fleet, manifest []byte }
+	newKeys  newKeys // of the log's last manifest
 }
 
 // The two versions of the stored state have the same fields. Release 3c689641 refuses to lead on the second.
@@ -84,6 +85,9 @@ func loadState(term log.Term, policy Policy, root *trustroot.Root) (*state, erro
 	if memo.UnheardAt(s.manifest) != term.Size()-1 {
 		memo.SetUnheardAt(s.manifest, 0) // a leader of an earlier release has copied the mark, and not kept it true
 	}
+	if s.newKeys, err = keysChangedLast(term, s.manifest); err != nil {
+		return nil, err
+	}
 	s.fleet, err = parseFleet(term.State())
 	return s, err
 }
@@ -108,7 +112,9 @@ func (l *leader) newDraft(base *state) *draft {
 	s := *base
 	s.fleet, s.manifest = base.fleet.Clone(), amend.Clone(base.manifest)
 	s.fleet.Date = l.now()
-	return &draft{state: &s, base: base, now: s.fleet.Date, logSize: l.term.Size()}
+	d := &draft{state: &s, base: base, now: s.fleet.Date, logSize: l.term.Size()}
+	d.countFromCosigning()
+	return d
 }
 
 // log adds an entry and returns the index that it will have.

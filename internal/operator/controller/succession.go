@@ -31,6 +31,8 @@ type succession struct {
 	public map[keys.Name][]byte
 	// retiring says that inUse is to go as soon as its promise has run out.
 	retiring bool
+	// patient says that it is retiring only by a plain order, which waits for the ledger as the schedule does. A stolen or lost key does not.
+	patient bool
 	// standIn is the manifest's StandIn, and debt its memo.KeyDebt. Gateway keys have neither.
 	standIn bool
 	debt    time.Time
@@ -56,13 +58,24 @@ func (s *succession) end() time.Time {
 	return s.inUse.KeepUntil
 }
 
+// longestHold is how long past its usual end a token key waits for a region that could not take the next.
+const longestHold = 24 * time.Hour
+
+func (s *succession) heldUntil() time.Time {
+	return later(s.inUse.NotBefore.Add(s.life), s.inUse.KeepUntil).Add(longestHold)
+}
+
 // due returns the end, or else the later time from which phones will follow another change of key.
 func (s *succession) due(root *trustroot.Root) time.Time { return later(s.end(), s.mayChange(root)) }
 
 // mayChange returns from when phones will follow another change of key.
 func (s *succession) mayChange(root *trustroot.Root) time.Time {
-	return s.debt.Add(-manifest.KeysAhead * root.KeyLifetime())
+	from, _ := manifest.ChargeKey(s.owed(), time.Time{}, root.KeyLifetime())
+	return from
 }
+
+// owed returns a debt that is no earlier than any phone's. A manifest lists none that the promise covers.
+func (s *succession) owed() time.Time { return later(s.debt, s.inUse.KeepUntil) }
 
 // replace puts a key in use, with a promise of its own. The old key is accepted until the rotation after this one.
 func (s *succession) replace(key keys.Public, now time.Time, root *trustroot.Root) {
@@ -76,7 +89,8 @@ func (s *succession) replace(key keys.Public, now time.Time, root *trustroot.Roo
 
 // charge adds a least lifetime to the debt, as phones do for each change of the key that they pay with.
 func (s *succession) charge(now time.Time, root *trustroot.Root) {
-	_, s.debt = promise(later(later(s.debt, s.inUse.KeepUntil), now), root)
+	from, until := promise(now, root) // in whole seconds, as a manifest has them
+	_, s.debt = manifest.ChargeKey(s.owed(), from, until.Sub(from))
 }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
@@ -94,6 +108,7 @@ func (p Policy) succession(m *manifest.Manifest, kind api.KeyKind) succession {
 	if kind == api.TokenKey {
 		s.life, s.depth, s.retiring = p.TokenKeyLife.Or(defaultKeyLife), manifest.MaxComingKeys, plan.RetireToken
 		s.previous, s.inUse, s.standIn, s.debt = m.TokenAccepted, m.Token, m.StandIn, memo.KeyDebt(m)
+		s.patient = s.retiring && memo.PatientRetirement(m) == m.Token.Epoch
 		for _, k := range plan.Coming {
 			s.coming = append(s.coming, keys.Name(k))
 		}
@@ -117,6 +132,7 @@ func (s *succession) writeTo(m *manifest.Manifest) {
 	if s.kind == api.TokenKey {
 		m.TokenAccepted, m.Token, m.StandIn = s.previous, s.inUse, s.standIn
 		memo.SetKeyDebt(m, s.debt)
+		memo.SetPatientRetirement(m, s.retiring && s.patient)
 		plan.RetireToken, plan.TokenKeyLife, plan.Coming = s.retiring, s.life, nil
 		for _, name := range s.coming {
 			plan.Coming = append(plan.Coming, manifest.ComingKey(name))

@@ -36,6 +36,9 @@ type Config struct {
 	Peers []serve.Endpoint `json:"peers,omitempty"`
 }
 
+// LogServers implements serve.LogUser.
+func (c Config) LogServers() serve.LogServers { return c.Mirror.Servers() }
+
 // Validate reports a missing key.
 func (c Config) Validate() error {
 	if c.Listen == "" {
@@ -65,14 +68,10 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	control := api.NewGatewayClient(cfg.Mirror.Logs, id)
+	control := api.NewGatewayClient(cfg.Mirror.Logs, id, env)
 	control.Zone = cfg.Zone
 	defer control.Close()
-	serve.FollowConfig(env, func(next Config) {
-		spender.Follow(next.Ledger)
-		log.Follow(next.Mirror)
-		control.AddLogs(next.Mirror.Logs)
-	})
+	serve.FollowConfig(env, func(next Config) { spender.Follow(next.Ledger) })
 
 	port, err := listenForDatagrams(ctx, cfg.Listen, env)
 	if err != nil {
@@ -214,7 +213,6 @@ var (
 	errDraining = problem.New(problem.Unavailable, "the gateway is stopping")
 	errNoView   = problem.New(problem.Unavailable, "the gateway has no manifest yet")
 	errNoNodes  = problem.New(problem.Unavailable, "the gateway is still connecting to the nodes")
-	errNoLedger = problem.New(problem.LedgerUnavailable, "the gateway cannot reach the ledger")
 )
 
 // health says why relays should send their requests elsewhere.
@@ -228,8 +226,6 @@ func (g *gateway) health() error {
 		return errNoKey
 	case !g.seats.settled.Load():
 		return errNoNodes
-	case !g.ledger.Reachable():
-		return errNoLedger
 	}
-	return nil
+	return g.ledger.Spendable()
 }

@@ -4,19 +4,18 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/ifma"
 	keyring "larchmere.example/blindlot/internal/operator/keys"
+	"larchmere.example/blindlot/internal/operator/ledger/spendable"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
-	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -50,8 +49,8 @@ type keySet struct {
 	held     *keyring.Set[*ohttp.PrivateKey]
 	byID     [256]*ohttp.PrivateKey
 	tokens   map[token.KeyID]tokenKey
-	// lost says that every shard of the region has had a break since the token key in use began, so no token can be spent.
-	lost bool
+	// awaitsKey says that some shard of the region refuses the token key in use, so that another key is due.
+	awaitsKey bool
 }
 
 type tokenKey struct {
@@ -93,7 +92,8 @@ func (k *keys) current() *keySet {
 }
 
 func (k *keys) load(m *manifest.Manifest, held *keyring.Set[*ohttp.PrivateKey]) *keySet {
-	set := &keySet{manifest: m, held: held, tokens: map[token.KeyID]tokenKey{}}
+	shards := spendable.In(m, k.home)
+	set := &keySet{manifest: m, held: held, tokens: map[token.KeyID]tokenKey{}, awaitsKey: len(shards.Taking) < len(shards.Mapped)}
 	for _, name := range keyring.Gateway.Listed(m) {
 		if key, ok := held.Get(name); ok {
 			set.byID[key.Config().ID()] = key.WithExchanger(ifma.KeyExchanger)
@@ -106,10 +106,6 @@ func (k *keys) load(m *manifest.Manifest, held *keyring.Set[*ohttp.PrivateKey]) 
 		} else if epoch, open := homes.Find(homes.Epochs(m), manifest.Tokens, listed.Epoch); open {
 			epoch.Shards = epoch.Homes.Shards(k.home)
 			set.tokens[key.ID()] = tokenKey{ifma.TokenKey(key), &epoch.LedgerEpoch, epoch.Homes}
-			if listed.Epoch == m.Token.Epoch {
-				record := lives.In(m)
-				set.lost = len(epoch.Shards) > 0 && !slices.ContainsFunc(epoch.Shards, func(shard uint16) bool { return record.Of(m, shard).First <= listed.Epoch })
-			}
 		}
 	}
 	return set
@@ -144,9 +140,9 @@ func (k *keys) tokenKey(id token.KeyID) (key tokenKey, known bool) {
 }
 
 // explain returns what a phone is told of the ledger's verdict. A shard that has had a break refuses the epoch in use for good.
-// But a phone that heard token-expired before the next key is logged could only try more tokens of the same key.
+// But a phone that heard token-expired before the next key is logged could only try more tokens of keys that are as dead.
 func (s *keySet) explain(key tokenKey, verdict error) error {
-	if errors.Is(verdict, problem.TokenExpired) && key.epoch.Number >= s.manifest.Token.Epoch {
+	if errors.Is(verdict, problem.TokenExpired) && (key.epoch.Number >= s.manifest.Token.Epoch || s.awaitsKey) {
 		return errKeyLost
 	}
 	return verdict

@@ -69,3 +69,11 @@ func TestALostKeyIsCalledExpiredOnlyOnceTheNextIsLogged(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierKeyIsNotCalledExpiredWhileTheOneInUseIsLostToo(t *testing.T) {
+	key := tokenKey{epoch: &manifest.LedgerEpoch{Kind: manifest.Tokens, Number: 7}}
+	set := keySet{manifest: &manifest.Manifest{Token: manifest.TokenKey{Epoch: 8}}, awaitsKey: true}
+	if got := set.explain(key, problem.TokenExpired); !errors.Is(got, problem.LedgerUnavailable) {
+		t.Error(got)
+	}
+}

@@ -52,11 +52,8 @@ func (s *seats) judgePools(ledgerFull float64) {
 // serveRoom tells a question that has yet to draw which pools have room, and so does not learn its pool.
 // Without a ledger, or a key that it takes, no pool can answer, and a question that fails before its draw raises no steering alarm.
 func serveRoom(q *request, _ []byte) error {
-	if !q.loop().ledger.Reachable() {
-		return errNoLedger
-	}
-	if keys := q.loop().keys.current(); keys != nil && keys.lost {
-		return errKeyLost
+	if err := q.loop().ledger.Spendable(); err != nil {
+		return err
 	}
 	var waits, down [pool.Most]byte
 	for place := range waits {

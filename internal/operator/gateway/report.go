@@ -62,7 +62,7 @@ func awaitLook(ctx context.Context, last time.Time) error {
 // ownReport says whether the gateway has had a queue, and what it reaches of the ledger.
 // The controller maps a shard away once most gateways have missed it for a while.
 func (g *gateway) ownReport() api.Report {
-	report := api.Report{Queued: g.window.queuedLately(), NoLedger: !g.ledger.Reachable()}
+	report := api.Report{Queued: g.window.queuedLately(), NoLedger: g.ledger.Spendable() != nil}
 	report.VotingShards, report.StoppedShards = g.ledger.Shards()
 	return report
 }

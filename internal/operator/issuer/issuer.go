@@ -49,6 +49,9 @@ type Config struct {
 	Deputy fleetlog.DeputyConfig `json:"deputy,omitzero"`
 }
 
+// LogServers implements serve.LogUser.
+func (c Config) LogServers() serve.LogServers { return c.Mirror.Servers() }
+
 // Validate checks the config.
 func (c Config) Validate() error {
 	switch {
@@ -95,7 +98,6 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 		ring.Configure(next.Mirror.Deputies) // the deputies are the other issuers
 		deputy.Follow(next.Deputy)
 		spends.Follow(next.Ledger)
-		log.Follow(next.Mirror)
 	})
 
 	quota := newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota))
@@ -131,12 +133,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 		}
 		return nil
 	})
-	env.Ready("ledger", func() error {
-		if !spends.Reachable() {
-			return errors.New("out of reach")
-		}
-		return nil
-	})
+	env.Ready("ledger", spends.Spendable)
 
 	gate := admit.New(env, s.workers.delay)
 	l, err := gate.Listen(ctx, c.Public.Listen)

@@ -46,6 +46,8 @@ type Coordinator struct {
 	// reports holds what each machine stored when it last answered. A failed poll removes it.
 	reports map[serve.Endpoint]map[Name]Public
 	polling map[serve.Endpoint]bool
+	// answered holds when each machine last did.
+	answered map[serve.Endpoint]time.Time
 	// proposal is the keys that the controller last asked for, or nil.
 	proposal *proposal
 	// series goes into each order for keys. It is new after each of the thefts.
@@ -72,7 +74,7 @@ func NewCoordinator(role mtls.Role, id *mtls.Identity, log *slog.Logger) *Coordi
 	return &Coordinator{
 		role: role, id: id, client: id.HTTPClient(role), log: log, wake: make(chan struct{}, 1),
 		series: cryptorand.Text(), thefts: map[string]bool{},
-		reports: map[serve.Endpoint]map[Name]Public{}, polling: map[serve.Endpoint]bool{},
+		reports: map[serve.Endpoint]map[Name]Public{}, polling: map[serve.Endpoint]bool{}, answered: map[serve.Endpoint]time.Time{},
 	}
 }
 
@@ -172,6 +174,16 @@ func (c *Coordinator) census(name Name) Census {
 	return census
 }
 
+// Answering returns how many of the role's machines have answered within the last d, and how many it has.
+func (c *Coordinator) Answering(d time.Duration) (answering, machines int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.answered, func(e serve.Endpoint, at time.Time) bool {
+		return time.Since(at) > d || !slices.Contains(c.machines, e)
+	})
+	return len(c.answered), len(c.machines)
+}
+
 // Run polls the machines, and carries out what Fresh asks for, until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
 	defer c.client.CloseIdleConnections()
@@ -227,7 +239,7 @@ func (c *Coordinator) poll(ctx context.Context, machine serve.Endpoint, order st
 	defer c.mu.Unlock()
 	delete(c.polling, machine)
 	if err == nil {
-		c.reports[machine] = report
+		c.reports[machine], c.answered[machine] = report, time.Now()
 	} else if _, answered := c.reports[machine]; answered {
 		c.log.Warn("a machine has stopped reporting its keys", "machine", machine.Name, "error", err)
 		delete(c.reports, machine)

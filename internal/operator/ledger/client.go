@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
+	"larchmere.example/blindlot/internal/operator/ledger/spendable"
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
@@ -107,28 +108,35 @@ func (c *Client) FollowLog(manifests Manifests, env serve.Env) {
 	})
 }
 
-// loggedLives is the record of lives in one manifest.
+// loggedLives is the record of lives in one manifest, and what it means for the client's region.
 type loggedLives struct {
 	of *manifest.Manifest
 	lives.Record
+	inUse spendable.Shards
+}
+
+// logged reads the server's newest manifest, and returns nil if there is none.
+func (c *Client) logged() *loggedLives {
+	manifests := c.manifests.Load()
+	if manifests == nil {
+		return nil
+	}
+	m, _ := (*manifests).Latest()
+	if m == nil {
+		return nil
+	}
+	last := c.lives.Load()
+	if last == nil || last.of != m {
+		last = &loggedLives{m, lives.In(m), spendable.In(m, c.home)}
+		c.lives.Store(last)
+	}
+	return last
 }
 
 // lifeZeroOver goes by the server's newest manifest, which is as new as the one behind any spend under way.
 func (c *Client) lifeZeroOver(shard uint16) bool {
-	manifests := c.manifests.Load()
-	if manifests == nil {
-		return false
-	}
-	m, _ := (*manifests).Latest()
-	if m == nil {
-		return false
-	}
-	last := c.lives.Load()
-	if last == nil || last.of != m {
-		last = &loggedLives{m, lives.In(m)}
-		c.lives.Store(last)
-	}
-	return !last.Of(m, shard).TrustsDisks()
+	last := c.logged()
+	return last != nil && !last.Of(last.of, shard).TrustsDisks()
 }
 
 // Follow takes in a changed config: shards and digest keys that were added or removed.
@@ -210,15 +218,21 @@ func (c *Client) Close() {
 	c.wg.Wait()
 }
 
-// Reachable reports whether some shard has a quorum that votes. One shard's
-// outage is the same for every gateway, and no reason to avoid this one.
-func (c *Client) Reachable() bool {
-	for _, s := range c.known.Load().shards {
-		if s.quorum.Load() {
-			return true
+// Spendable returns nil if some token of the key in use can be spent in the client's region now. One shard's outage
+// is the same for every gateway, and no reason to avoid this one. A new region must be ready before a key is
+// mapped to it, so until then any shard of the config will do.
+func (c *Client) Spendable() error {
+	known := c.known.Load().shards
+	votes := func(id uint16) bool { return known[id] != nil && known[id].quorum.Load() }
+	if last := c.logged(); last != nil && len(last.inUse.Mapped) > 0 {
+		return last.inUse.Check(votes)
+	}
+	for id := range known {
+		if votes(id) {
+			return nil
 		}
 	}
-	return false
+	return spendable.ErrStopped
 }
 
 // Covers reports whether any token of m's open epochs could be spent now: the client has their keys, and each of their shards has a quorum that votes.

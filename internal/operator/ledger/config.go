@@ -48,6 +48,9 @@ type DigestKey struct {
 	File config.Path `json:"file"`
 }
 
+// LogServers implements serve.LogUser.
+func (c Config) LogServers() serve.LogServers { return c.Mirror.Servers() }
+
 // Validate checks the config.
 func (c Config) Validate() error { return errors.Join(c.validateReplica(), c.Mirror.Validate()) }
 

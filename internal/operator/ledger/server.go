@@ -67,8 +67,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env) error {
 	if err != nil {
 		return err
 	}
-	serve.FollowConfig(env, func(next Config) { log.Follow(next.Mirror) })
-	control := api.NewGatewayClient(cfg.Mirror.Logs, id)
+	control := api.NewGatewayClient(cfg.Mirror.Logs, id, env)
 	defer control.Close()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return log.Run(ctx) })

@@ -24,6 +24,9 @@ type App interface {
 	// replica still leads, it is called again.
 	Lead(ctx context.Context, t Term)
 
+	// IssuersReached says how many of the issuers have lately answered this replica, whether or not it leads.
+	IssuersReached() Share
+
 	// Rebuilder returns a new Rebuilder. It is used, between calls of Lead, if the
 	// replicas have lost entries, and with them the state that came with those. former is the older state that is left, if any.
 	Rebuilder(former []byte) Rebuilder
@@ -31,6 +34,16 @@ type App interface {
 	// ReplicasIn returns the Term's Replicas that an Append's last entry holds, or nil.
 	ReplicasIn(entry []byte) []byte
 }
+
+// A Share is a rough part of a role's machines. One late machine seldom changes it.
+type Share int
+
+// The shares. Most is over half.
+const (
+	None Share = iota
+	Some
+	Most
+)
 
 // A Term is one call of Lead's view of the log. It is safe for concurrent use.
 type Term interface {

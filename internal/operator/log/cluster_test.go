@@ -223,6 +223,8 @@ func (member) Rebuilder([]byte) Rebuilder { return new(counter) }
 // replicasMark parts an entry's own content from the Term's Replicas.
 var replicasMark = []byte(" written by ")
 
+func (member) IssuersReached() Share { return Most }
+
 func (member) Attend(*session.Caller) session.Listener { return nil }
 
 func (member) ReplicasIn(entry []byte) []byte {

@@ -50,6 +50,7 @@ func Run(ctx context.Context, cfg Config, env serve.Env, app App) error {
 			return err
 		}
 		r.latest.Store(notary)
+		r.vitals.issuersReached = app.IssuersReached
 		defer func() { r.latest.Load().client.CloseIdleConnections() }()
 		r.observe()
 

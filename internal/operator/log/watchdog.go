@@ -46,13 +46,15 @@ type vitals struct {
 	misfit atomic.Pointer[string]
 	// audience has this replica's own count as of its last standing, for which the leader asks every compareEvery.
 	audience audience
+	// issuersReached is the App's. It is set before the replica runs.
+	issuersReached func() Share
 
 	mu      sync.Mutex
 	callers map[mtls.Peer]time.Time // of the App, whether or not this replica led
 }
 
 func newVitals() *vitals {
-	v := &vitals{callers: map[mtls.Peer]time.Time{}}
+	v := &vitals{callers: map[mtls.Peer]time.Time{}, issuersReached: func() Share { return None }}
 	mark(&v.turned)
 	mark(&v.applied)
 	v.misfit.Store(new(string))
@@ -102,9 +104,12 @@ func (r *replica) sickness() error {
 
 // A standing is how well a replica would lead.
 type standing struct {
-	// Gateways and Platforms count those that have called lately.
+	// Gateways, Ledgers and Platforms count those that have called lately.
 	Gateways  int `json:"gateways"`
+	Ledgers   int `json:"ledgers"`
 	Platforms int `json:"platforms"`
+	// Issuers is the App's IssuersReached.
+	Issuers Share `json:"issuers"`
 	// Reporting counts the gateways that have called just now.
 	Reporting int `json:"reporting,omitempty"`
 	// Witnessed says that a quorum of witnesses cosigns for it.
@@ -121,6 +126,7 @@ type standing struct {
 }
 
 func (v *vitals) standing() (s standing) {
+	s.Issuers = v.issuersReached()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	maps.DeleteFunc(v.callers, func(_ mtls.Peer, at time.Time) bool { return time.Since(at) > callerMemory })
@@ -131,6 +137,8 @@ func (v *vitals) standing() (s standing) {
 			if time.Since(at) <= reportMemory {
 				s.Reporting++
 			}
+		case mtls.Ledger:
+			s.Ledgers++
 		case mtls.Platform:
 			s.Platforms++
 		}
@@ -139,10 +147,21 @@ func (v *vitals) standing() (s standing) {
 	return s
 }
 
-// outhears reports whether s hears more gateways than other, or far more platforms. Gateways come first, so that
-// two replicas that each hear one kind do not take turns.
+// outhears reports whether s hears more of some role than other, and no less of any role before it. The order is fixed, so that
+// replicas which each miss one role do not take turns: gateways, then the ledger, then issuers, then platforms.
+// Without either of the middle two a leader cannot answer a break, which stops questions. Without platforms only rollouts wait.
 func (s standing) outhears(other standing) bool {
-	return clearlyMore(s.Gateways, other.Gateways) || s.Gateways >= other.Gateways && s.Platforms > 2*other.Platforms
+	switch {
+	case clearlyMore(s.Gateways, other.Gateways):
+		return true
+	case s.Gateways < other.Gateways:
+		return false
+	case s.Ledgers != other.Ledgers:
+		return s.Ledgers > other.Ledgers
+	case s.Issuers != other.Issuers:
+		return s.Issuers > other.Issuers
+	}
+	return s.Platforms > 2*other.Platforms
 }
 
 // clearlyMore compares two counts of gateways. Among hundreds, some few are always late for one replica and not for another.
@@ -239,7 +258,7 @@ func (l *leadership) compare(ctx context.Context) {
 		}
 		hearsAll := true
 		for _, peer := range l.links {
-			s, err := peer.standing(ctx, !own.Witnessed || misfit != nil)
+			s, err := peer.standingBeside(ctx, own, !own.Witnessed || misfit != nil)
 			if clearlyMore(s.Reporting, l.vitals.standing().Reporting) {
 				hearsAll = false
 				l.outheard.Store(true) // at once, since the next peer may be silent
@@ -280,13 +299,19 @@ func (l *leadership) recovers(ctx context.Context, published []byte) bool {
 	return err == nil || l.enough(l.notary.answering())
 }
 
-func (l *link) standing(ctx context.Context, witnesses bool) (s standing, err error) {
+func (l *link) standing(ctx context.Context, witnesses bool) (standing, error) {
+	return l.standingBeside(ctx, standing{}, witnesses)
+}
+
+// standingBeside takes a peer of v0.7, which counts neither the ledger nor the issuers, to hear them as well as own does.
+func (l *link) standingBeside(ctx context.Context, own standing, witnesses bool) (s standing, err error) {
 	path := standingPath
 	if witnesses {
 		path += "?witnesses"
 	}
 	reply, err := l.do(ctx, http.MethodGet, path, nil, 8<<10)
 	if err == nil {
+		s.Ledgers, s.Issuers = own.Ledgers, own.Issuers
 		err = json.Unmarshal(reply, &s)
 	}
 	return s, err

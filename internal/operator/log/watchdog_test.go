@@ -208,6 +208,11 @@ func TestWhoOuthearsWhom(t *testing.T) {
 		{standing{Gateways: 6}, standing{Platforms: 2000}, true},
 		{standing{Platforms: 2000}, standing{Gateways: 6}, false},
 		{standing{}, standing{}, false},
+		{standing{Gateways: 6, Ledgers: 3}, standing{Gateways: 6, Issuers: Most, Platforms: 2000}, true},
+		{standing{Gateways: 6, Issuers: Most, Platforms: 2000}, standing{Gateways: 6, Ledgers: 3}, false},
+		{standing{Gateways: 5, Ledgers: 3, Issuers: Most}, standing{Gateways: 6}, false},
+		{standing{Ledgers: 3, Issuers: Most}, standing{Ledgers: 3, Issuers: Some, Platforms: 2000}, true},
+		{standing{Ledgers: 3, Issuers: Some, Platforms: 2000}, standing{Ledgers: 3, Issuers: Most}, false},
 	} {
 		if got := c.peer.outhears(c.leader); got != c.want {
 			t.Errorf("%+v outhears %+v: %v", c.peer, c.leader, got)

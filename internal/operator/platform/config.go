@@ -45,6 +45,9 @@ type SeatConfig struct {
 	Key  config.Path `json:"key"`
 }
 
+// LogServers implements serve.LogUser.
+func (c Config) LogServers() serve.LogServers { return c.Mirror.Servers() }
+
 // Validate reports the first key that is missing or makes no sense.
 func (c Config) Validate() error {
 	if len(c.Seats) == 0 {

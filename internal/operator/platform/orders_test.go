@@ -54,7 +54,7 @@ func TestATrialEndsWhileNoControllerAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		orders := map[attest.Seat]attest.Measurement{1: {'B'}}
 		// A port that is too high fails at once. One with a name would go to the resolver, which outlives the simulated clock.
-		p := &Platform{controller: api.NewPlatformClient([]serve.Endpoint{{Name: "log", Addr: "127.0.0.1:65536"}}, id), releases: &releases{}}
+		p := &Platform{controller: api.NewPlatformClient([]serve.Endpoint{{Name: "log", Addr: "127.0.0.1:65536"}}, id, serve.NewEnv("platform")), releases: &releases{}}
 		p.seats = []*seat{{status: api.SeatHealth{Seat: 1, Running: orders[1], Ready: true}}}
 		p.cfg.DataDir = config.Path(t.TempDir())
 		p.saveOrders(map[attest.Seat]attest.Measurement{1: {'A'}})

@@ -93,7 +93,7 @@ func Open(cfg Config, env serve.Env) (*Platform, error) {
 		return nil, err
 	}
 	p := &Platform{
-		cfg: cfg, env: env, controller: api.NewPlatformClient(cfg.Mirror.Logs, id), loader: newLoader(),
+		cfg: cfg, env: env, controller: api.NewPlatformClient(cfg.Mirror.Logs, id, env), loader: newLoader(),
 		identity: id, models: newModelMetrics(env),
 		nodeCPUs: cfg.NodeCPUs, changed: make(chan struct{}, 1), news: make(chan struct{}, 1),
 	}
@@ -103,10 +103,6 @@ func Open(cfg Config, env serve.Env) (*Platform, error) {
 	if p.mirror, err = mirror.NewSparing(cfg.Mirror, id, p.controller.HTTP(), cfg.DataDir, env); err != nil {
 		return nil, err
 	}
-	serve.FollowConfig(env, func(next Config) {
-		p.mirror.Follow(next.Mirror)
-		p.controller.AddLogs(next.Mirror.Logs)
-	})
 	p.releases = newReleases(cfg, p.controller, env.Log, p.news, p.changed)
 	for i, sc := range cfg.Seats {
 		s, err := p.newSeat(sc)

@@ -25,7 +25,10 @@ import (
 const ProcessIDMetric = "blindlot_process_id"
 
 // A Config is one that embeds serve.Config.
-type Config interface{ Common() serve.Config }
+type Config interface {
+	serve.LogUser
+	Common() serve.Config
+}
 
 // ProcessEnv returns the maker of the Env of a process that runs one server, with now as its wall clock.
 func ProcessEnv(now func() time.Time) func(name string) serve.Env {
@@ -37,12 +40,10 @@ func ProcessEnv(now func() time.Time) func(name string) serve.Env {
 	}
 }
 
-// Certificates says which ones a server has besides that of its "tls" section, and where it finds their renewals.
+// Certificates says which ones a server has besides that of its "tls" section.
 type Certificates struct {
 	Public serve.PublicTLS
 	Seats  []config.Path
-	// Logs is empty for a witness, which is a party of its own.
-	Logs []serve.Endpoint
 }
 
 // Run serves until ctx ends, and then drains. Meanwhile it follows the config, and keeps the certificates renewed.
@@ -61,15 +62,14 @@ func Run[C Config](ctx context.Context, configFile string, newEnv func(name stri
 		following, stop := context.WithCancel(ctx)
 		defer stop()
 		go followConfig(following, configFile, loaded, env)
-		if len(certs.Logs) > 0 {
+		if logs := c.LogServers().Replicas; len(logs) > 0 {
 			id, err := mtls.Load(c.Common().TLS)
 			if err != nil {
 				return fmt.Errorf("%s: %w", configFile, err)
 			}
 			files := append(certs.Seats, c.Common().TLS.Cert, certs.Public.Cert)
-			renewing.Go(func() {
-				renewal.Follower{Set: renewals, Identity: id, Files: files, Logs: certs.Logs, Log: env.Log}.Run(following)
-			})
+			follower := renewal.NewFollower(renewals, id, files, logs, env)
+			renewing.Go(func() { follower.Run(following) })
 		}
 		return withAdmin(ctx, c.Common().Admin, env, func(ctx context.Context) error { return run(ctx, c, env) })
 	})

@@ -46,10 +46,10 @@ type logList struct {
 	replaced           chan struct{}
 }
 
-// Follow takes the replicas and deputies of a changed config. One with no replicas changes nothing. Calls must come one at a time.
-func (m *Mirror) Follow(cfg Config) {
-	old, next := m.logs.Load(), &logList{clients(m.logClient, cfg.Logs), clients(m.deputyClient, cfg.Deputies), make(chan struct{})}
-	if len(cfg.Logs) == 0 || old != nil && slices.Equal(old.replicas, next.replicas) && slices.Equal(old.deputies, next.deputies) {
+// useServers replaces the replicas and deputies. Calls must come one at a time.
+func (m *Mirror) useServers(servers serve.LogServers) {
+	old, next := m.logs.Load(), &logList{clients(m.logClient, servers.Replicas), clients(m.deputyClient, servers.Deputies), make(chan struct{})}
+	if old != nil && slices.Equal(old.replicas, next.replicas) && slices.Equal(old.deputies, next.deputies) {
 		return
 	}
 	m.logs.Store(next)

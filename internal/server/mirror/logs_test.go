@@ -3,7 +3,14 @@ package mirror_test
 import (
 	"net/http"
 	"testing"
+
+	"larchmere.example/blindlot/internal/server/mirror"
+	"larchmere.example/blindlot/internal/server/serve"
 )
+
+type role struct{ mirror.Config }
+
+func (r role) LogServers() serve.LogServers { return r.Servers() }
 
 func TestAMirrorFollowsReplicasThatItDidNotStartWith(t *testing.T) {
 	w := newWorld(t, 10)
@@ -13,7 +20,7 @@ func TestAMirrorFollowsReplicasThatItDidNotStartWith(t *testing.T) {
 	m, _ := w.start()
 	w.await(m)
 	w.serve(http.NotFoundHandler())
-	m.Follow(restored)
+	w.env.Reconfigure(role{restored})
 	w.grow(3)
 	w.await(m)
 }

@@ -31,6 +31,11 @@ type Config struct {
 	Deputies []serve.Endpoint `json:"deputies,omitempty"`
 }
 
+// Servers returns the replicas and the deputies.
+func (c Config) Servers() serve.LogServers {
+	return serve.LogServers{Replicas: c.Logs, Deputies: c.Deputies}
+}
+
 // Validate reports the first key that is missing.
 func (c Config) Validate() error {
 	switch {
@@ -139,7 +144,8 @@ func newMirror(cfg Config, logClient, deputyClient *http.Client, dataDir config.
 		return nil, err
 	}
 	m := &Mirror{root: root, logClient: logClient, deputyClient: deputyClient, dataDir: string(dataDir), env: env, started: time.Now()}
-	m.Follow(cfg)
+	m.useServers(cfg.Servers())
+	serve.FollowLogServers(env, m.useServers)
 	m.forPhones.slots, m.forMonitors.slots = make(chan struct{}, maxFetches), make(chan struct{}, maxFetches)
 	m.tiles.tiles, m.bundles.widest = map[tlog.Hash]heldTile{}, map[int64]bundle{}
 	m.state.Store(&state{changed: make(chan struct{})})

@@ -40,6 +40,7 @@ var (
 
 // A world is three log replicas, each of which can be given any behaviour.
 type world struct {
+	env serve.Env // of the mirror that was opened last
 	*viewtest.Fleet
 	t        testing.TB
 	cfg      mirror.Config
@@ -83,6 +84,7 @@ func (w *world) serve(handlers ...http.Handler) {
 func (w *world) open() *mirror.Mirror {
 	env := serve.NewEnv("relay")
 	env.Log = slog.New(slog.DiscardHandler)
+	w.env = env
 	m, err := mirror.New(w.cfg, w.id, config.Path(w.dir), env)
 	if err != nil {
 		w.t.Fatal(err)

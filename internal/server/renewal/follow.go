@@ -15,6 +15,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
@@ -33,23 +34,31 @@ const shortestWait, longestWait = 20 * time.Second, 10 * time.Minute
 
 // A Follower fetches the renewals of one server's certificates.
 type Follower struct {
-	Set      *Set
-	Identity *mtls.Identity
-	// Files hold the certificates. One from a public authority never has a renewal.
-	Files []config.Path
-	Logs  []serve.Endpoint
-	Log   *slog.Logger
+	set      *Set
+	identity *mtls.Identity
+	// files hold the certificates. One from a public authority never has a renewal.
+	files []config.Path
+	logs  atomic.Pointer[[]serve.Endpoint]
+	log   *slog.Logger
+}
+
+// NewFollower returns one that asks logs, until the server's config names other replicas.
+func NewFollower(set *Set, id *mtls.Identity, files []config.Path, logs []serve.Endpoint, env serve.Env) *Follower {
+	f := &Follower{set: set, identity: id, files: files, log: env.Log}
+	f.logs.Store(&logs)
+	serve.FollowLogServers(env, func(next serve.LogServers) { f.logs.Store(&next.Replicas) })
+	return f
 }
 
 // Run asks until ctx ends. A server with an expired certificate asks at once.
-func (f Follower) Run(ctx context.Context) {
+func (f *Follower) Run(ctx context.Context) {
 	var warned time.Time
 	// A whole fleet may start together, so the first wait is any part of a period.
 	_, left := f.certificates()
 	for wait, retry := rand.N(max(1, min(left/10, longestWait))), time.Second; sleep.For(ctx, wait) == nil; {
 		if err := f.fetch(ctx); err != nil && ctx.Err() == nil && time.Since(warned) > time.Hour {
 			warned = time.Now()
-			f.Log.Warn("cannot fetch or store renewed certificates", "error", err)
+			f.log.Warn("cannot fetch or store renewed certificates", "error", err)
 		}
 		if _, left = f.certificates(); left > 0 {
 			wait, retry = min(max(left/10, shortestWait), longestWait), time.Second
@@ -61,9 +70,9 @@ func (f Follower) Run(ctx context.Context) {
 }
 
 // certificates returns the IDs of those in the files, and the time until the first runs out in spite of its renewals.
-func (f Follower) certificates() (ids []mtls.RenewalID, left time.Duration) {
+func (f *Follower) certificates() (ids []mtls.RenewalID, left time.Duration) {
 	left = 10 * longestWait
-	for _, file := range f.Files {
+	for _, file := range f.files {
 		text, _ := os.ReadFile(string(file)) // whoever uses the file says why it cannot be read
 		block, _ := pem.Decode(text)
 		if block == nil {
@@ -71,7 +80,7 @@ func (f Follower) certificates() (ids []mtls.RenewalID, left time.Duration) {
 		}
 		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
 			id := mtls.RenewalIDOf(cert)
-			_, end := f.Set.Latest(id)
+			_, end := f.set.Latest(id)
 			ids, left = append(ids, id), min(left, max(time.Until(cert.NotAfter), time.Until(end)))
 		}
 	}
@@ -80,11 +89,12 @@ func (f Follower) certificates() (ids []mtls.RenewalID, left time.Duration) {
 
 // fetch asks the replicas in a random order until one answers. A server whose certificate has expired can do
 // nothing until it has a renewal, so it asks them all at once, and a silent or empty one costs it no time.
-func (f Follower) fetch(ctx context.Context) (failures error) {
+func (f *Follower) fetch(ctx context.Context) (failures error) {
 	ids, left := f.certificates()
+	logs := *f.logs.Load()
 	if left > 0 {
-		for _, i := range rand.Perm(len(f.Logs)) {
-			err := f.fetchFrom(ctx, f.Logs[i], ids)
+		for _, i := range rand.Perm(len(logs)) {
+			err := f.fetchFrom(ctx, logs[i], ids)
 			if err == nil {
 				return nil
 			}
@@ -96,11 +106,11 @@ func (f Follower) fetch(ctx context.Context) (failures error) {
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan error, len(f.Logs))
-	for _, replica := range f.Logs {
+	results := make(chan error, len(logs))
+	for _, replica := range logs {
 		asking.Go(func() { results <- f.fetchFrom(ctx, replica, ids) })
 	}
-	for range f.Logs {
+	for range logs {
 		err := <-results
 		if _, left := f.certificates(); err == nil && left > 0 {
 			return nil
@@ -110,15 +120,15 @@ func (f Follower) fetch(ctx context.Context) (failures error) {
 	return failures
 }
 
-func (f Follower) fetchFrom(ctx context.Context, replica serve.Endpoint, ids []mtls.RenewalID) error {
-	certs, err := ask(ctx, f.Identity, replica, ids)
+func (f *Follower) fetchFrom(ctx context.Context, replica serve.Endpoint, ids []mtls.RenewalID) error {
+	certs, err := ask(ctx, f.identity, replica, ids)
 	if err != nil {
 		return fmt.Errorf("%s: %w", replica.Name, err)
 	}
 	certs = slices.DeleteFunc(certs, func(c *x509.Certificate) bool { return !slices.Contains(ids, mtls.RenewalIDOf(c)) })
-	receipt, err := f.Set.add(certs, f.Identity)
+	receipt, err := f.set.add(certs, f.identity)
 	if receipt.Added > 0 {
-		f.Log.Info("fetched renewed certificates", "count", receipt.Added)
+		f.log.Info("fetched renewed certificates", "count", receipt.Added)
 	}
 	if receipt.Refused > 0 {
 		err = errors.Join(err, fmt.Errorf("%s gave a bad certificate for %s", replica.Name, receipt.Reason))

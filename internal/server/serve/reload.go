@@ -34,6 +34,22 @@ func FollowConfig[C any](e Env, use func(C)) {
 	typed(e.followers.latest)
 }
 
+// LogServers are those from which a server learns the log.
+type LogServers struct{ Replicas, Deputies []Endpoint }
+
+// A LogUser is a role's config. Its LogServers are the process's one list of the log's replicas.
+type LogUser interface{ LogServers() LogServers }
+
+// FollowLogServers is FollowConfig for whatever calls the log. Each kind of client calls it in its
+// constructor, so that no role can leave one of them with the replicas that a restore has replaced.
+func FollowLogServers(e Env, use func(LogServers)) {
+	FollowConfig(e, func(next LogUser) {
+		if servers := next.LogServers(); len(servers.Replicas) > 0 {
+			use(servers)
+		}
+	})
+}
+
 // Reconfigure passes a new config to those that follow it.
 func (e Env) Reconfigure(next any) {
 	e.followers.mu.Lock()

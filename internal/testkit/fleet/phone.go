@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +21,8 @@ import (
 type PhoneOptions struct {
 	// Account is the user's. By default each phone has its own.
 	Account string
+	// Regions are those that the app allows, best first. By default it allows all.
+	Regions []string
 	Storage device.Storage
 	Watcher *client.Watcher
 	// Wrap may put something between the client and the network. Such a phone speaks only TCP.
@@ -51,7 +55,7 @@ func (f *Fleet) NewPhone(opts PhoneOptions) *Phone {
 	if opts.Account == "" {
 		opts.Account = p.Name
 	}
-	config, configErr := client.LoadConfig(f.Folder.Device())
+	config, configErr := f.appConfig(opts.Regions)
 	root, rootErr := rootfile.Load(f.Folder.Device())
 	accounts, err := f.Folder.Accounts()
 	f.Must(configErr, rootErr, err)
@@ -73,6 +77,18 @@ func (f *Fleet) NewPhone(opts PhoneOptions) *Phone {
 	})
 	f.Must(err)
 	return p
+}
+
+// appConfig reads the device file, as an app that allows only some regions would ship it.
+func (f *Fleet) appConfig(regions []string) (*client.Config, error) {
+	var file map[string]any
+	data, err := os.ReadFile(f.Folder.Device())
+	f.Must(err, json.Unmarshal(data, &file))
+	if regions != nil {
+		file["regions"] = regions
+		data, _ = json.Marshal(file) // It was JSON a moment ago.
+	}
+	return client.ParseConfig(data)
 }
 
 // askLimit is how long a user waits for a short answer.

@@ -70,6 +70,11 @@ type TokenKey struct {
 // KeysAhead is by how many least lifetimes the token keys may run ahead of time, before phones refuse the next.
 const KeysAhead = 3
 
+// ChargeKey returns from when a phone with a debt follows a change of token key, and its debt after one that came no earlier than at.
+func ChargeKey(debt, at time.Time, least time.Duration) (from, next time.Time) {
+	return debt.Add(-KeysAhead * least), slices.MaxFunc([]time.Time{debt, at}, time.Time.Compare).Add(least)
+}
+
 // PromisedToken returns the key in the entry's main field, which is bound by the least lifetime.
 func (m *Manifest) PromisedToken() TokenKey {
 	if m.StandIn {

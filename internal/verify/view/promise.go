@@ -33,8 +33,7 @@ func (p promise) next(name string, key []byte, notBefore, keepUntil, lastSeen ti
 		if early := p.until.Sub(s.Time()); early > ClockSlack {
 			return p, refuse(KeyLifetime, "the %s key was replaced %s early", name, early.Round(time.Second))
 		}
-		// However far back the manifest dates it, this key came after lastSeen.
-		earliest = lastSeen.Add(least)
+		earliest = lastSeen.Add(least) // However far back the manifest dates it, this key came after lastSeen.
 	}
 	if earliest.After(next.until) {
 		next.until = earliest
@@ -46,18 +45,15 @@ func (p promise) next(name string, key []byte, notBefore, keepUntil, lastSeen ti
 // the phone tokens, so each is charged one least lifetime. A few may come at once, but in the long run no more than the promises allow.
 // A new epoch is a change even with the same key, since it ends the reserve for the epochs before.
 func (p promise) charge(key manifest.TokenKey, lastSeen time.Time, s *Snapshot) (promise, *Refusal) {
-	least := s.root.KeyLifetime()
-	next := promise{sha256.Sum256(append(binary.BigEndian.AppendUint32(nil, key.Epoch), key.Key...)), p.until}
-	switch early := p.until.Sub(s.Time()) - manifest.KeysAhead*least; {
-	case next.key == p.key:
+	from, charged := manifest.ChargeKey(p.until, lastSeen, s.root.KeyLifetime())
+	id := sha256.Sum256(append(binary.BigEndian.AppendUint32(nil, key.Epoch), key.Key...))
+	switch early := from.Sub(s.Time()); {
+	case id == p.key:
+		return p, nil
 	case p.key == [sha256.Size]byte{}:
-		next.until = s.Time()
+		return promise{id, s.Time()}, nil
 	case early > ClockSlack:
 		return p, refuse(KeyLifetime, "the token key has changed too often, and this one came %s early", early.Round(time.Second))
-	case lastSeen.After(p.until):
-		next.until = lastSeen.Add(least)
-	default:
-		next.until = p.until.Add(least)
 	}
-	return next, nil
+	return promise{id, charged}, nil
 }

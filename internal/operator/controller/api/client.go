@@ -44,8 +44,11 @@ func NewClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
 	return &Client{logs: logs, known: replicas{list: slices.Clone(logs)}, http: id.HTTPClient(mtls.Log)}
 }
 
-func (c *Client) over(sessions *session.Transport) *Client {
+// newServerClient returns a client that calls over sessions, and follows its server's list of the log's replicas.
+func newServerClient(logs []serve.Endpoint, id *mtls.Identity, env serve.Env, sessions *session.Transport) *Client {
+	c := NewClient(logs, id)
 	c.sessions, c.http.Transport = sessions, sessions
+	serve.FollowLogServers(env, func(next serve.LogServers) { c.AddLogs(next.Replicas) })
 	return c
 }
 

@@ -17,8 +17,8 @@ import (
 const reportPatience = 3 * time.Second
 
 // NewGatewayClient is NewClient for a gateway or a ledger replica, each of which calls every replica of the log several times a second.
-func NewGatewayClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
-	return NewClient(logs, id).over(session.NewTransport(func() *http.Transport { return id.Transport(mtls.Peer{Role: mtls.Log}) }))
+func NewGatewayClient(logs []serve.Endpoint, id *mtls.Identity, env serve.Env) *Client {
+	return newServerClient(logs, id, env, session.NewTransport(func() *http.Transport { return id.Transport(mtls.Peer{Role: mtls.Log}) }))
 }
 
 // Report tells every replica which seats a gateway reaches, and returns the leader's reply. Asking

@@ -27,6 +27,8 @@ type Rotated struct {
 	// WaitsUntil is zero if the next key is in use. Otherwise the old one is promised to
 	// phones until then, and the controller will replace it by itself.
 	WaitsUntil time.Time `json:"waits_until,omitzero"`
+	// HeldBecause is set if the key waits for a ledger shard, and not for its promise. It goes as soon as the shard is heard.
+	HeldBecause string `json:"held_because,omitempty"`
 }
 
 // RotateKey rotates a key ahead of schedule.

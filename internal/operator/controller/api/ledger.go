@@ -18,6 +18,8 @@ type LedgerStatus struct {
 	Breaks int `json:"breaks"`
 	// KeyWaits says why the token key cannot give way now, though a shard refuses its tokens.
 	KeyWaits string `json:"key_waits,omitempty"`
+	// RotationHeld says why the token key stays, though its rotation is due.
+	RotationHeld string `json:"rotation_held,omitempty"`
 	// Upgrade is nil once life 1 has been ordered.
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
 }

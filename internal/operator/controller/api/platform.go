@@ -31,9 +31,9 @@ const (
 )
 
 // NewPlatformClient is NewClient for one of thousands of platforms.
-func NewPlatformClient(logs []serve.Endpoint, id *mtls.Identity) *Client {
+func NewPlatformClient(logs []serve.Endpoint, id *mtls.Identity, env serve.Env) *Client {
 	patient := func() *http.Transport { return id.PatientTransport(mtls.Peer{Role: mtls.Log}) }
-	c := NewClient(logs, id).over(session.NewTransport(patient))
+	c := newServerClient(logs, id, env, session.NewTransport(patient))
 	c.platforms, c.binaries = id.HTTPClient(mtls.Platform), &http.Client{Transport: patient(), CheckRedirect: c.http.CheckRedirect}
 	return c
 }

@@ -118,7 +118,7 @@ func (l *mockLog) startPlatform(replicas ...*mockReplica) {
 	for _, r := range replicas {
 		logs = append(logs, r.Endpoint)
 	}
-	c := NewPlatformClient(logs, l.party.Identity(mtls.Platform, "platform"))
+	c := NewPlatformClient(logs, l.party.Identity(mtls.Platform, "platform"), serve.NewEnv("platform"))
 	l.t.Cleanup(c.Close)
 	go c.Beat(simhost.Context(l.t), func() Heartbeat { return Heartbeat{} }, l.news, func(o Orders) {
 		l.mu.Lock()
@@ -229,7 +229,7 @@ func TestAGatewayReportsToEveryReplicaAndFindsALeaderThatItsConfigLacks(t *testi
 		follower.say(Notice{Replicas: []serve.Endpoint{leader.Endpoint}})
 		leader.say(Notice{Doubts: &Doubts{Directory: 7}})
 		time.Sleep(time.Second)
-		c := NewGatewayClient([]serve.Endpoint{earlier.Endpoint, follower.Endpoint}, l.party.Identity(mtls.Gateway, "gateway"))
+		c := NewGatewayClient([]serve.Endpoint{earlier.Endpoint, follower.Endpoint}, l.party.Identity(mtls.Gateway, "gateway"), serve.NewEnv("gateway"))
 		defer c.Close()
 		for _, want := range []uint64{0, 7} {
 			if doubts, err := c.Report(simhost.Context(t), Report{}); doubts.Directory != want || (err == nil) != (want == 7) {

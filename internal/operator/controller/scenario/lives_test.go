@@ -11,6 +11,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/deploy/topology"
+	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/testkit/world"
@@ -130,6 +131,9 @@ func TestEachOfThreeBreaksInAKeysFirstHourCostsTenSeconds(t *testing.T) {
 				users, all := newCrowd(f), f.Machines(mtls.Ledger)
 				defer users.stop()
 				for n, fault := range []func(*fleet.Machine){(*fleet.Machine).PowerOff, (*fleet.Machine).Wipe, (*fleet.Machine).Kill} {
+					if n == 2 { // A shard that breaks within a minute of its return is in a crash loop, whose end the last key waits for.
+						time.Sleep(40 * time.Second)
+					}
 					each(all, fault)
 					time.Sleep(c.away)
 					each(all, (*fleet.Machine).Start)
@@ -141,8 +145,32 @@ func TestEachOfThreeBreaksInAKeysFirstHourCostsTenSeconds(t *testing.T) {
 	}
 }
 
-// The key that was due in the outage comes before the break is known, so it is the earlier one whose tokens are lost.
+// The key that was due in the outage waits for the ledger, so it is the one that follows the break.
 func TestPhonesAreAnsweredAfterAPowerCutThatOutlastsTheirKey(t *testing.T) {
+	afterALongPowerCut(t, func(f *fleet.Fleet) uint32 {
+		f.Must(fleet.Await(time.Minute, func() error {
+			if s := f.Status(); s.TokenEpoch != 1 || s.Ledger.RotationHeld == "" {
+				return errors.New("the rotation is not held")
+			}
+			return nil
+		}))
+		return 2
+	})
+}
+
+// A stolen key's successor comes before the break is known, so it is the earlier key whose tokens are lost.
+func TestPhonesAreAnsweredAfterAPowerCutInWhichTheirKeyIsReplaced(t *testing.T) {
+	afterALongPowerCut(t, func(f *fleet.Fleet) uint32 {
+		_, err := f.Operator.RotateKey(f.Desk(time.Minute), api.TokenKey, true)
+		if f.Must(err); f.Status().TokenEpoch == 1 {
+			f.T.Fatal("the key has not rotated")
+		}
+		return f.Status().TokenEpoch
+	})
+}
+
+// afterALongPowerCut calls withoutLedger while all else is back. That returns the token epoch that the story must end in.
+func afterALongPowerCut(t *testing.T, withoutLedger func(*fleet.Fleet) uint32) {
 	fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
 		var phones []*fleet.Phone
 		for range 6 {
@@ -152,12 +180,7 @@ func TestPhonesAreAnsweredAfterAPowerCutThatOutlastsTheirKey(t *testing.T) {
 		each(f.Machines(), (*fleet.Machine).PowerOff)
 		time.Sleep(25 * time.Hour)
 		each(slices.DeleteFunc(f.Machines(), func(m *fleet.Machine) bool { return m.Role == mtls.Ledger }), (*fleet.Machine).Start)
-		f.Must(fleet.Await(time.Minute, func() error {
-			if f.Status().TokenEpoch == 1 {
-				return errors.New("the key has not rotated")
-			}
-			return nil
-		}))
+		epoch := withoutLedger(f)
 		each(f.Machines(), (*fleet.Machine).Start)
 		f.AwaitHealthy(time.Minute)
 		time.Sleep(10 * time.Second)
@@ -166,7 +189,7 @@ func TestPhonesAreAnsweredAfterAPowerCutThatOutlastsTheirKey(t *testing.T) {
 				t.Errorf("%s tried %d tokens", phone.Name, answer.Attempts)
 			}
 		}
-		wantKeys(f, 2, 1)
+		wantKeys(f, epoch, 1)
 	})
 }
 

@@ -56,6 +56,8 @@ func TestALedgerAndItsSpendersOnOldDisksAcceptNothingTwiceAndAnswerInTenSeconds(
 			phone.MustAsk()
 		}
 
+		twin.Prepare(t.Context()) // It then pays at once, and does not first wait for a gateway that is ready.
+		time.Sleep(time.Second)
 		each(servers, func(m *fleet.Machine) { m.Restore(images[m]) }, (*fleet.Machine).Start)
 		var replay sync.WaitGroup
 		replay.Go(func() {

@@ -24,4 +24,5 @@
 //   - 40: what v0.6 wrote of replaced ledger replicas. It is dropped when the upgrade ends.
 //   - 43: time: the controller's own count of the phones' D, in the lifetime rule, while stand-ins have put it beyond
 //     the token key's keep_until.
+//   - 52: u32 epoch of the token key in use, while it is retiring by a plain order, and so may wait for the ledger.
 package memo
