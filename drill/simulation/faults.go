@@ -25,8 +25,8 @@ type fault struct {
 	losesDisk bool
 	// sparesNodes says that a platform's nodes finish their answers, and that no release is to blame.
 	sparesNodes bool
-	// needsModel says that only DrawModel picks the fault.
-	needsModel bool
+	// special says that Draw never picks the fault, and only DrawModel or DrawKeys does.
+	special bool
 }
 
 // down returns a fault that takes a machine down in the given way, and then starts it.
@@ -60,14 +60,15 @@ var faults = map[Action]fault{
 	"full disk": {sparesNodes: true, begin: simply(func(m *fleet.Machine) func() { return m.Disk.Fill() })},
 	"pause":     {begin: simply((*fleet.Machine).Pause)},
 	killNodes:   {begin: simply(func(m *fleet.Machine) func() { m.KillNodes(); return func() {} })},
-	killModels:  {needsModel: true, begin: simply(func(m *fleet.Machine) func() { m.KillModelServers(); return func() {} })},
-	hangModels:  {needsModel: true, begin: simply((*fleet.Machine).HangModelServers)},
+	killModels:  {special: true, begin: simply(func(m *fleet.Machine) func() { m.KillModelServers(); return func() {} })},
+	hangModels:  {special: true, begin: simply((*fleet.Machine).HangModelServers)},
 	wrongClock: {begin: func(_ *run, m *fleet.Machine, s *strike) func() {
 		if m.SetClock(time.Duration(s.By)); s.Behind {
 			m.SetClock(-time.Duration(s.By))
 		}
 		return func() { m.SetClock(0) }
 	}},
+	cutApart:   {special: true, begin: beginCutApart},
 	"cut off":  {begin: cut(true, true)},
 	"cut in":   {begin: cut(true, false)},
 	"cut out":  {begin: cut(false, true)},

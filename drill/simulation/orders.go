@@ -33,6 +33,8 @@ type order struct {
 	give func(*operator, Step) error
 	// routine says that the order may cost users nothing.
 	routine bool
+	// special says that only DrawKeys picks the order.
+	special bool
 }
 
 var orders = map[Action]order{
@@ -47,6 +49,9 @@ var orders = map[Action]order{
 	retireSeat:               {give: seatOrder(api.Retire, api.Retired)},
 	replace:                  {give: (*operator).replace},
 	restoreLog:               {give: (*operator).restoreLog},
+	restoreRenamed:           {special: true, give: (*operator).restoreRenamed},
+	useOneShard:              {special: true, routine: true, give: (*operator).useShards},
+	useAllShards:             {special: true, routine: true, give: (*operator).useShards},
 }
 
 // An operator gives a run's orders, and remembers what the fleet has acknowledged.

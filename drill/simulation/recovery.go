@@ -90,8 +90,7 @@ func othersServe(status api.Status, place int, want attest.Measurement) bool {
 	})
 }
 
-// askAgain asks each pool from new phones, which must be answered at once, and from those that lived through the faults.
-func (o *operator) askAgain() {
+func (o *operator) askFromNewPhones() {
 	for place := range o.pools() {
 		together([]*user{o.newUser(), o.newUser()}, func(u *user) {
 			var q *question
@@ -100,6 +99,11 @@ func (o *operator) askAgain() {
 			}
 		})
 	}
+}
+
+// askAgain asks each pool from new phones, which must be answered at once, and from those that lived through the faults.
+func (o *operator) askAgain() {
+	o.askFromNewPhones()
 	together(o.users[:talkers], func(u *user) {
 		o.adviseIfStranded(u)
 		var q *question

@@ -146,7 +146,9 @@ func (r *run) play() {
 	asking.Wait()
 	r.judgeUsers()
 	replays.replayAll()
-	o.askAgain()
+	if o.askAgain(); o.changeKey() {
+		o.askFromNewPhones()
+	}
 }
 
 func (r *run) now() time.Duration { return time.Since(r.start) }

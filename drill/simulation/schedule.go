@@ -32,6 +32,8 @@ type Step struct {
 	Do Action          `json:"do"`
 	// On names machines. The name "leader" stands for the log replica that leads at the time.
 	On []string `json:"on,omitempty"`
+	// From names the machines that a fault cuts those of On apart from.
+	From []string `json:"from,omitempty"`
 	// For is how long a fault lasts.
 	For config.Duration `json:"for,omitempty"`
 	// Behind makes a wrong clock slow, and By is how wrong it is.
@@ -92,7 +94,7 @@ func drawOn(seed uint64, layout Layout) Schedule {
 	s := Schedule{Seed: seed, Shape: drawShape(d.Rand)}
 	s.Shape.Layout = cmp.Or(layout, s.Shape.Layout)
 	d.fleet = s.Shape.topology()
-	usual := slices.DeleteFunc(sortedKeys(faults), func(a Action) bool { return faults[a].needsModel })
+	usual := slices.DeleteFunc(sortedKeys(faults), func(a Action) bool { return faults[a].special })
 	// The roles that hold state come up twice as often.
 	kinds, aims := some(d.Rand, usual, 1+d.IntN(3)), some(d.Rand, append(slices.Clone(topology.Roles), mtls.Ledger, mtls.Log, mtls.Platform), 1+d.IntN(3))
 	wide := d.IntN(3) > 0
@@ -167,7 +169,8 @@ func (d drawer) targets(role mtls.Role, wide, anyRole bool) []string {
 }
 
 func (d drawer) order() Step {
-	step := Step{At: d.at(), Do: pick(d.Rand, append(sortedKeys(orders), rollOut, rollOut, restoreLog)...)}
+	usual := slices.DeleteFunc(sortedKeys(orders), func(a Action) bool { return orders[a].special })
+	step := Step{At: d.at(), Do: pick(d.Rand, append(usual, rollOut, rollOut, restoreLog)...)}
 	switch step.Do {
 	case replace:
 		role := pick(d.Rand, mtls.Ledger, mtls.Ledger, mtls.Log, mtls.Issuer, mtls.Gateway, mtls.Relay)

@@ -36,6 +36,9 @@ type Shape struct {
 	Model bool `json:"model,omitempty"`
 	// Renewed says that the certificates in the machines' folders have expired, and their renewals are in the log.
 	Renewed bool `json:"renewed,omitempty"`
+	// ShortKeys says that the token key rotates every minute, and Midnight that the day ends while the steps are played.
+	ShortKeys bool `json:"short_keys,omitempty"`
+	Midnight  bool `json:"midnight,omitempty"`
 }
 
 func drawShape(r *rand.Rand) Shape {
@@ -79,9 +82,15 @@ func (s Shape) options() fleet.Options {
 		if s.Renewed {
 			t.CertificateLife = config.Duration(firstLife)
 		}
+		if s.ShortKeys {
+			shortenKeys(t)
+		}
 		t.Controller.Restart = s.Restart
 		t.Controller.FirstKeysAge = config.Duration(2 * time.Hour) // so that an order can rotate them at once
 	}}
+	if s.Midnight {
+		opts.Start = time.Date(2027, 1, 11, 23, 59, 15, 0, time.UTC)
+	}
 	// Phones draw from a shift from 20 minutes before its hour.
 	if hour, changes := map[Layout]int{morning: 5, evening: 21}[s.Layout]; changes {
 		opts.Start = time.Date(2027, 1, 11, hour, 39, 15, 0, time.UTC)

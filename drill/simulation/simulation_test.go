@@ -18,6 +18,7 @@ var (
 	slowEvery  = flag.Uint64("slow-every", 25, "one seed in so many is also played on a large fleet, with a machine that stutters")
 	modelEvery = flag.Uint64("model-every", 5, "one seed in so many, from the first, is also played with nodes that front a model server")
 	renewEvery = flag.Uint64("renewed-every", 20, "one seed in so many is also played after the certificates in the machines' folders have expired")
+	keysEvery  = flag.Uint64("keys-every", 8, "one seed in so many is also played with cuts between roles, and a token key that rotates every minute")
 	schedule   = flag.String("schedule", "", "a `file` with the schedule for TestSchedule")
 	failures   = flag.String("failures", "", "a `folder` that gets the schedule and the servers' log of each seed that fails")
 )
@@ -44,6 +45,9 @@ func TestSeeds(t *testing.T) {
 		}
 		if seed%*renewEvery == 0 {
 			schedules[fmt.Sprint(seed, "-renewed")] = DrawRenewed(seed)
+		}
+		if seed%*keysEvery == 0 {
+			schedules[fmt.Sprint(seed, "-keys")] = DrawKeys(seed)
 		}
 		if (seed-*first)%*modelEvery == 0 {
 			schedules[fmt.Sprint(seed, "-model")] = DrawModel(seed)
