@@ -67,7 +67,7 @@ func (l *leader) judgeShards(d *draft) verdict {
 func (t *shardTrial) judgeRegion(region Region, inUse spendable.Shards, next []uint16) {
 	w, epoch := &t.shards, t.m.Token.Epoch
 	shards := slices.Compact(slices.Sorted(slices.Values(slices.Concat(inUse.Mapped, next))))
-	saidStopped := func(shard uint16) bool { return w.saidStopped(t.verdict.policy, region, shard, t.at) }
+	saidStopped := func(shard uint16) bool { return w.saidStopped(t.policy, region, shard, t.at) }
 
 	// A shard is sound if this leader hears it vote, the gateways reach it, and the last key need not be kept from it.
 	var unsound []uint16
