@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
+	"larchmere.example/blindlot/internal/testkit/known"
 )
 
 // agedKeys dates the first keys back, so that no promise holds up a rotation.
@@ -192,4 +193,19 @@ func TestARetiringShardKeepsNoRegionOpenWhoseShardInUseHasStopped(t *testing.T) 
 		}
 		wantNewPhoneAnsweredIn(f, "eu", "us", "eu")
 	})
+}
+
+// Phones hold the operator to the gateway key for an hour, and a resume is sealed to it like a question. So open answers break too.
+func TestKnownIssueNothingIsAnsweredAfterEveryGatewayLosesItsDisk(t *testing.T) {
+	var failed error
+	fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
+		for _, m := range f.Machines(mtls.Gateway) {
+			m.Wipe()
+		}
+		for _, m := range f.Machines(mtls.Gateway) {
+			m.Start()
+		}
+		_, failed = f.NewPhone(fleet.PhoneOptions{}).AskNew("")
+	})
+	known.Issue(t, failed != nil, "a question with a minute to spare gave: %v", failed)
 }
