@@ -12,11 +12,15 @@ import (
 // A server decodes all of a recording, at its model's own rate, before it looks at its context. So the memory that it takes goes by the seconds, and not by the file's size.
 const (
 	maxSoundSeconds = 30 * 60
+	// maxVLLMSeconds is the longest recording that vLLM decodes. No recording that fits in this and in a question meets its limits on bytes.
+	maxVLLMSeconds = 10 * 60
 	// minSoundSeconds is more than the few samples on which llama.cpp aborts.
 	minSoundSeconds = 0.05
 	// pixelsPerSecond says how much of a photo a second of sound counts as, when a server has run out of memory.
 	pixelsPerSecond = 32_000
 )
+
+var errLongForVLLM = fmt.Errorf("a recording may last %d minutes with this model: send it in parts", maxVLLMSeconds/60)
 
 // soundOf returns the seconds of a request's recordings, which have been cleaned. It refuses those that could end the server.
 func (d dialect) soundOf(r *chat.Request) (total float64, _ error) {
@@ -31,6 +35,9 @@ func (d dialect) soundOf(r *chat.Request) (total float64, _ error) {
 			least, most := secondsOf(part.InputAudio.Data, part.InputAudio.Format)
 			if total += most; total > maxSoundSeconds {
 				return 0, fmt.Errorf("messages[%d]: a question's recordings may last %d minutes in all", i, maxSoundSeconds/60)
+			}
+			if most > maxVLLMSeconds && d.llama == nil {
+				return 0, fmt.Errorf("messages[%d]: %w", i, errLongForVLLM)
 			}
 			if least < minSoundSeconds && d.llama != nil {
 				return 0, fmt.Errorf("messages[%d]: a recording must last at least %v s", i, minSoundSeconds)

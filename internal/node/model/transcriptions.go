@@ -69,8 +69,8 @@ func (e *Engine) transcriptionJob(q *node.Question, a node.Answer) (*job, error)
 		return nil, err
 	}
 	_, seconds := secondsOf(r.File, r.Format)
-	if seconds > maxSoundSeconds {
-		return nil, fmt.Errorf("a recording may last %d minutes", maxSoundSeconds/60)
+	if seconds > maxVLLMSeconds {
+		return nil, errLongForVLLM
 	}
 	r.Model, r.Prompt = e.name(r.Model), e.dialect.escaper.text(r.Prompt)
 	j := &job{shape: shape{medium: speechMedium}, pixels: uint64(seconds * pixelsPerSecond)}

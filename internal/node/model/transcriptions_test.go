@@ -65,6 +65,29 @@ func TestATranscriptionIsWholeOrAnError(t *testing.T) {
 	}
 }
 
+func TestARecordingThatVLLMWouldNotDecodeIsRefusedByName(t *testing.T) {
+	// At one sample in a second, its 601 samples last as many seconds.
+	wav := base64.StdEncoding.EncodeToString([]byte("RIFF\xd6\x04\x00\x00WAVEfmt \x10\x00\x00\x00\x01\x00\x01\x00\x01\x00\x00\x00\x02\x00\x00\x00\x02\x00\x10\x00" +
+		"data\xb2\x04\x00\x00" + strings.Repeat("\x01\x02", 601)))
+	for path, body := range map[string]string{
+		transcription.Path: `{"file":"` + wav + `"}`,
+		chat.Path:          `{"messages":[{"role":"user","content":[{"type":"input_audio","input_audio":{"format":"wav","data":"` + wav + `"}}]}]}`,
+	} {
+		simulate(t, func(t *testing.T, s *standIn) {
+			e := s.Engine
+			if path == transcription.Path {
+				s.answer = func(w http.ResponseWriter, _ *http.Request, _ string) {
+					io.WriteString(w, ended("stop")+transcriptionsUsage)
+				}
+				e, _ = connect(t.Context(), &launch.Model{OnlyTranscribes: true}, 0, s.dial)
+			}
+			if _, err := put(t, e, path, body); !errors.Is(err, problem.Rejected) || !strings.Contains(err.Error(), "may last 10 minutes") {
+				t.Errorf("%s gave %v", path, err)
+			}
+		})
+	}
+}
+
 func TestAModelThatChatsMakesNoTranscriptions(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
 		s.answer = func(http.ResponseWriter, *http.Request, string) { t.Error("the recording reached the server") }

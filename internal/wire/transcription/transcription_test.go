@@ -28,12 +28,26 @@ func TestOnlyTheSoundAndKnownFieldsAreSealed(t *testing.T) {
 	}
 }
 
+func TestWhatSDKsAddChangesNothing(t *testing.T) {
+	plain, _ := Parse(request(`,"language":"en"`))
+	for _, fields := range []string{
+		`,"language":"en","response_format":"verbose_json","timestamp_granularities[]":"segment"`,
+		`,"language":"en","stream":"false"`, `,"language":"en-US"`, `,"language":"EN_gb"`,
+	} {
+		if r, err := Parse(request(fields)); err != nil || !bytes.Equal(r.Encode(), plain.Encode()) {
+			t.Errorf("%s gave %+v, %v", fields, r, err)
+		}
+	}
+}
+
 func TestARefusalNamesItsCause(t *testing.T) {
 	for fields, want := range map[string]string{
-		`,"stream":"true"`:         `"stream"`,
-		`,"response_format":"srt"`: `"response_format"`,
-		`,"temperature":"2"`:       `"temperature"`,
-		`,"temperature":"NaN"`:     "temperature",
+		`,"stream":"true"`:                                     `"stream"`,
+		`,"response_format":"srt"`:                             `"response_format"`,
+		`,"language":"English"`:                                `"language"`,
+		`,"timestamp_granularities[]":"word"`:                  "has no times",
+		`,"temperature":"2"`:                                   `"temperature"`,
+		`,"temperature":"NaN"`:                                 "temperature",
 		`,"prompt":"` + strings.Repeat("a", maxPrompt+1) + `"`: `"prompt"`,
 	} {
 		if _, err := Parse(request(fields)); err == nil || !strings.Contains(err.Error(), want) {
