@@ -33,7 +33,7 @@ DRILLS = $(addprefix drill-,sick-machines model rollout faults hostile hostile-r
 # Each fuzz test is a target, such as fuzz/internal/wire/bhttp/FuzzDecoder, or fuzz/./FuzzReceipt in the root package.
 # Go 1.26 now and then fails a sound one with "context deadline exceeded" as its time ends, and saves no input (go.dev/issue/75804).
 FUZZTIME ?= 1m
-FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
+FUZZERS = $(shell grep -r --include='*_test.go' '^func Fuzz' ./*_test.go clients/convert internal | sed -E 's|^(.*)/[^/]*:func ([A-Za-z0-9]*).*|fuzz/\1/\2|')
 
 .PHONY: build node demo demo-model model test lint unit unit-simulated unit-product unit-planner unit-drill unit-experiments
 .PHONY: check simulate
@@ -105,10 +105,10 @@ $(NPM_TOOLS)/installed: clients/npm/package-lock.json
 lint-npm: $(NPM_TOOLS)/installed $(LINTER)
 	$(NPM_TOOLS)/.bin/tsc -p clients/npm/tsconfig.page.json
 	$(NPM_TOOLS)/.bin/eslint --config clients/npm/eslint.config.js --max-warnings 0 clients interop/npm
-	GOOS=js GOARCH=wasm $(LINTER) run --allow-parallel-runners ./clients/npm/wasm
+	GOOS=js GOARCH=wasm $(LINTER) run --allow-parallel-runners ./clients/npm/wasm ./clients/convert
 
 cross:
-	GOOS=js GOARCH=wasm go vet ./clients/npm/wasm
+	GOOS=js GOARCH=wasm go vet ./clients/npm/wasm ./clients/convert
 	GOOS=android GOARCH=arm64 CGO_ENABLED=0 go vet . ./mobile
 	GOOS=ios GOARCH=arm64 CGO_ENABLED=0 go build . ./mobile
 	GOOS=windows GOARCH=amd64 CGO_ENABLED=0 go build . ./cmd/blindlot-proxy
@@ -228,12 +228,14 @@ npm: npm-files
 npm-files: $(NPM_TOOLS)/installed
 	rm -rf $(DIST)/npm
 	GOOS=js GOARCH=wasm GOWASM= $(BUILD) -tags nethttpomithttp2 -ldflags='-buildid= -s -w' -o $(DIST)/npm/blindlot.wasm ./clients/npm/wasm
+	GOOS=js GOARCH=wasm GOWASM= $(BUILD) -ldflags='-buildid= -s -w' -o $(DIST)/npm/convert.wasm ./clients/convert
 	cp "$$(go env GOROOT)/lib/wasm/wasm_exec.js" $(DIST)/npm/
 	$(NPM_TOOLS)/.bin/tsc -p clients/npm --outDir $(DIST)/npm
 
 # The Python wheel, for Linux on GOARCH. Building it needs no Python.
 wheel:
 	GOOS=linux $(BUILD) -ldflags='-buildid= -s -w' -o $(DIST)/wheel/ ./cmd/blindlot-proxy
+	GOOS=linux $(BUILD) -ldflags='-buildid= -s -w' -o $(DIST)/wheel/blindlot-convert ./clients/convert
 	cd packaging && GOOS= GOARCH= go run . -version $(VERSION) -commit $(COMMIT) -date $(SOURCE_DATE_EPOCH) \
 		-os linux -arch $(shell go env GOARCH) -bin $(abspath $(DIST)/wheel) -out $(abspath $(DIST)) wheel
 	rm -r $(DIST)/wheel

@@ -96,10 +96,14 @@ func TestClientsConvertFilesOnTheDevice(t *testing.T) {
 			t.Parallel()
 			state, echo := t.TempDir(), echoCluster(t)
 			driver := drivers[name].start(t)
-			convertsFiles(t, name != "node", func(c call) outcome {
+			ask := func(c call) outcome {
 				c.Config, c.State = echo.Device, state
 				return driver(c)
-			})
+			}
+			convertsFiles(t, name != "node", ask)
+			if name != "python-async" { // which shares its converter with "python"
+				passesFilesFaithfully(t, name != "node", ask)
+			}
 		})
 	}
 }

@@ -34,7 +34,7 @@ var installNPM = sync.OnceValue(func() error {
 			err = errors.Join(err, os.Symlink(must(filepath.Abs(filepath.Join("js", folder, "node_modules", name))), filepath.Join(modules, name)))
 		}
 	}
-	for _, decoder := range []string{"@hyzyla", "jpeg-js", "libheif-js"} {
+	for _, decoder := range []string{"@hyzyla", "libheif-js"} {
 		err = errors.Join(err, os.Symlink(must(filepath.Abs("js/node_modules/"+decoder)), filepath.Join(app, "node_modules", decoder)))
 	}
 	return err

@@ -19,13 +19,13 @@ import (
 // wheelMachines holds the names that Python gives to Go's processors.
 var wheelMachines = map[string]string{"amd64": "x86_64", "arm64": "aarch64"}
 
-// writeWheel writes the Python package with the proxy inside it, in Python's binary distribution format.
+// writeWheel writes the Python package with the proxy and the converter inside it, in Python's binary distribution format.
 func (r release) writeWheel() error {
 	machine, ok := wheelMachines[r.arch]
 	if !ok || r.system != "linux" {
 		return errors.New("the wheel is for Linux, on amd64 or arm64")
 	}
-	// The proxy is linked statically, so it runs with any C library.
+	// Its programs are linked statically, so they run with any C library.
 	platforms := []string{"manylinux2014_" + machine, "musllinux_1_1_" + machine}
 	version := pythonVersion(r.version)
 	info := "blindlot-" + version + ".dist-info/"
@@ -44,7 +44,7 @@ func (r release) writeWheel() error {
 		}
 		files.add(to, data, plain)
 	}
-	if err := r.addPrograms(files, "blindlot/", "blindlot-proxy"); err != nil {
+	if err := r.addPrograms(files, "blindlot/", "blindlot-proxy", "blindlot-convert"); err != nil {
 		return err
 	}
 	files.add(info+"METADATA", bytes.Replace(files[info+"METADATA"].data, []byte("{version}"), []byte(version), 1), plain)

@@ -17,6 +17,8 @@ async function inChromium(device) {
   page.on("worker", (newest) => (worker = newest));
   // A page is told of its worker's death only by an uncaught error, as when Go panics or runs out of memory.
   await page.exposeFunction("killWorker", () => worker.evaluate(() => reportError(new Error("killed"))).catch(() => undefined));
+  // A browser that resists fingerprinting falsifies what is read from a canvas.
+  await page.evaluate(() => void (globalThis.OffscreenCanvasRenderingContext2D.prototype.putImageData = () => undefined));
   // A database without the package's store stands for the folder that cannot be used.
   await page.evaluate((name) => new Promise((resolve) => (indexedDB.open(name, 1).onsuccess = resolve)), `blindlot:${devNull}`);
   return { call, close: browser.close };

@@ -1,4 +1,4 @@
-import { type Codecs, jpegQuality, missing, sampleRate } from "./decoders.js";
+import { type Codecs, missing, sampleRate } from "./decoders.js";
 
 async function importPDFium() {
   try {
@@ -16,19 +16,14 @@ async function importLibheif() {
   }
 }
 
-/** A browser encodes JPEG and decodes sound by itself. The two packages hold their WebAssembly inside, so a bundler needs no setting. */
+/** A browser decodes sound by itself. The two packages hold their WebAssembly inside, so a bundler needs no setting. */
 export const codecs: Codecs = {
   async startPDFium() {
     const { PDFiumLibrary } = await importPDFium();
     return PDFiumLibrary.init({ disableBase64Warning: true });
   },
   libheif: async () => (await importLibheif()).default(),
-  async encodeJPEG({ width, height, data }) {
-    const canvas = new OffscreenCanvas(width, height);
-    canvas.getContext("2d")?.putImageData(new ImageData(data, width, height), 0, 0);
-    return new Uint8Array(await (await canvas.convertToBlob({ type: "image/jpeg", quality: jpegQuality / 100 })).arrayBuffer());
-  },
-  async decodeSound(file) {
+  soundDecoder: () => async (file) => {
     const sound = await new OfflineAudioContext(1, 1, sampleRate).decodeAudioData(file.slice().buffer);
     return Array.from({ length: sound.numberOfChannels }, (_, i) => sound.getChannelData(i));
   },

@@ -1,4 +1,4 @@
-import { type BrowserHost, startGo } from "./core.js";
+import type { BrowserHost } from "./core.js";
 import { openRecords } from "./indexeddb.js";
 import type { Message } from "./peer.js";
 import { takePlace } from "./places.js";
@@ -36,7 +36,8 @@ const place: BrowserHost["place"] = (places) => {
 
 const receive = serve(
   (message) => self.postMessage(message),
-  async () => startGo(await WebAssembly.compileStreaming(fetch(new URL("./blindlot.wasm", import.meta.url)))),
+  // Bundlers look for these very expressions.
+  (program) => WebAssembly.compileStreaming(fetch(program === "client" ? new URL("./blindlot.wasm", import.meta.url) : new URL("./convert.wasm", import.meta.url))),
   async (state) => ({ kind: "browser", send, place, ...(await openRecords(`blindlot:${state}`)) }),
 );
 self.onmessage = ({ data }: MessageEvent<Message>) => receive(data);

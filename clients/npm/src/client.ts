@@ -54,7 +54,7 @@ export class Client {
     const bytes = bytesOf(config);
     const start = () => new Session(spawn, bytes, state, accountToken);
     const session = start();
-    return new Client(start, session, new Converter(codecs), await session.opened);
+    return new Client(start, session, new Converter(codecs, spawn), await session.opened);
   }
 
   /**

@@ -1,4 +1,4 @@
-// The boundary between JavaScript and the Go program in ../wasm, inside the worker.
+// The boundary between JavaScript and the Go programs in ../wasm and ../../convert, inside the worker.
 
 import "./wasm_exec.js";
 import type { Status } from "./types.js";
@@ -77,7 +77,8 @@ export type Host = BrowserHost | NodeHost;
 
 export type Open = (config: Uint8Array, host: Host, accountToken?: () => Promise<string | null>) => Promise<Core>;
 
-declare const blindlotOpen: Open;
+/** A step's result, or else its error's code and message. */
+export type Converted = [code: "ok" | "rejected" | "too-large", result: Uint8Array];
 
 declare class Go {
   exit: () => void;
@@ -85,8 +86,8 @@ declare class Go {
   run(instance: WebAssembly.Instance): Promise<void>;
 }
 
-/** Starts the Go program. If that ever ends, the worker does too, with an uncaught error. */
-export async function startGo(module: WebAssembly.Module): Promise<Open> {
+/** Starts a Go program, which defines a global function. If that ever ends, the worker does too, with an uncaught error. */
+export async function startGo(module: WebAssembly.Module): Promise<void> {
   const go = new Go();
   go.exit = () => {
     setTimeout(() => {
@@ -95,5 +96,4 @@ export async function startGo(module: WebAssembly.Module): Promise<Open> {
   };
   // This returns once main is waiting for calls.
   void go.run(await WebAssembly.instantiate(module, go.importObject));
-  return blindlotOpen;
 }

@@ -5,7 +5,7 @@ declare module "libheif-js/wasm-bundle.js" {
     code: unknown;
   }
 
-  interface Handle {
+  export interface Handle {
     readonly handle: unique symbol;
   }
 
@@ -20,7 +20,8 @@ declare module "libheif-js/wasm-bundle.js" {
     heif_chroma: { heif_chroma_interleaved_RGBA: unknown };
     heif_context_alloc(): unknown;
     heif_context_read_from_memory(context: unknown, file: Uint8Array): Failure;
-    heif_js_context_get_primary_image_handle(context: unknown): Handle | Failure;
+    heif_js_context_get_list_of_top_level_image_IDs(context: unknown): number[] | Failure;
+    heif_js_context_get_image_handle(context: unknown, id: number): Handle | Failure;
     heif_image_handle_get_width(handle: Handle): number;
     heif_image_handle_get_height(handle: Handle): number;
     heif_js_decode_image2(handle: Handle, colorspace: unknown, chroma: unknown): Decoded | Failure | Promise<Decoded | Failure>;

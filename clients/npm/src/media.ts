@@ -4,6 +4,8 @@
 import type { Bytes, Question } from "./core.js";
 import { type Codecs, type Decoder, heicPhoto, pdfPages, recording } from "./decoders.js";
 import { BlindlotError } from "./errors.js";
+import type { Spawn } from "./session.js";
+import { withSteps } from "./steps.js";
 
 const maxQuestion = 32 << 20;
 const maxRemembered = 64 << 20;
@@ -13,9 +15,12 @@ const callerHeaders = ["blindlot-chat", "authorization", "api-key", "x-api-key",
 const callerFields = ["user", "safety_identifier"];
 
 /** A HEIC starts with three zero bytes, which are AAAA in base64. */
-const signs = ['"file_data"', '"input_audio"', ";base64,AAAA", ";base64,JVBER"];
+const signs = ['"file_data"', '"input_audio"', ";base64,AAAA", ";base64,JVBER", "pdf;base64,"];
+/** Readers let a byte order mark, or a web server's stray lines, come before a PDF. */
+const pdf = /^(\xef\xbb\xbf)?[\t-\r -~]{0,1024}?%PDF-/;
 const heic = /^.{4}ftyp(.{4}){0,12}?he(ic|ix|im|is)/s;
 const wavOrMP3 = /^(RIFF|ID3|\xff[\xe2-\xe7\xf2-\xf7\xfa-\xff])/;
+const aacOrFLAC = /^(fLaC|\xff[\xf0\xf1\xf8\xf9])/;
 
 const startOf = (file: Bytes) => String.fromCharCode(...file.subarray(0, 64));
 const field = (value: unknown, name: string) => (value as Record<string, unknown> | null | undefined)?.[name];
@@ -24,11 +29,22 @@ const listIn = (value: unknown, name: string) => [field(value, name)].find((list
 /** Returns the start of base64 or of a data: URL as a string of bytes, with the function that decodes all of it. */
 function inline(text: unknown): { start: string; bytes: () => Bytes } {
   const base64 = typeof text === "string" ? text.replace(/^data:[^,]*,/, "") : "";
+  const standard = (digits: string) => digits.replaceAll("-", "+").replaceAll("_", "/").replace(/\s/g, "");
   const bytes = () => {
-    const decoded = atob(base64);
+    const decoded = atob(standard(base64));
     return new Uint8Array(decoded.length).map((_, i) => decoded.charCodeAt(i));
   };
-  return { start: atob(/^([a-z0-9+/]{4}){0,19}/i.exec(base64)?.[0] ?? ""), bytes };
+  return { start: atob(/^([a-z0-9+/]{4})*/i.exec(standard(base64.slice(0, 1500)))?.[0] ?? ""), bytes };
+}
+
+/** Returns a recording without the ID3 tags before it, and nothing for a WAV or MP3. */
+function soundToConvert(file: Bytes): Bytes | undefined {
+  let rest = file;
+  while (startOf(rest).startsWith("ID3")) {
+    const footer = (rest[5] ?? 0) & 0x10 ? 10 : 0;
+    rest = rest.subarray(10 + footer + rest.subarray(6, 10).reduce((size, byte) => (size << 7) | (byte & 0x7f), 0));
+  }
+  return aacOrFLAC.test(startOf(rest)) || !wavOrMP3.test(startOf(file)) ? rest : undefined;
 }
 
 function toBase64(bytes: Uint8Array): string {
@@ -40,8 +56,12 @@ function toBase64(bytes: Uint8Array): string {
 /** Converts one client's files. It remembers the latest results, since a chat sends its files again in each turn. */
 export class Converter {
   readonly #results = new Map<string, Uint8Array[]>();
+  #turn = Promise.resolve();
 
-  constructor(private readonly codecs: Codecs) {}
+  constructor(
+    private readonly codecs: Codecs,
+    private readonly spawn: Spawn,
+  ) {}
 
   /** Returns the question to send, or else the response that refuses it. */
   async convert(question: Question): Promise<Question | Response> {
@@ -61,8 +81,8 @@ export class Converter {
     const form = await new Response(question.body, { headers: question.headers }).formData().catch(() => undefined);
     const upload = form?.get("file");
     if (!form || !(upload instanceof Blob)) return question;
-    const file = new Uint8Array(await upload.arrayBuffer());
-    if (wavOrMP3.test(startOf(file))) return question;
+    const file = soundToConvert(new Uint8Array(await upload.arrayBuffer()));
+    if (!file) return question;
     form.set("file", new Blob((await this.#once(recording, file, caller)) as Bytes[]));
     const encoded = new Response(form);
     const headers = [...question.headers.filter(([name]) => name !== "content-type"), ...encoded.headers];
@@ -94,15 +114,16 @@ export class Converter {
     const [type, image] = [field(part, "type"), field(part, "image_url")];
     if (type === "input_audio") {
       const { start, bytes } = inline(field(field(part, type), "data"));
-      if (start === "" || wavOrMP3.test(start)) return undefined;
-      return (await this.#once(recording, bytes(), caller)).map((wav) => ({ type, input_audio: { data: toBase64(wav), format: "wav" } }));
+      const sound = start.startsWith("ID3") || (start !== "" && !wavOrMP3.test(start)) ? soundToConvert(bytes()) : undefined;
+      if (!sound) return undefined;
+      return (await this.#once(recording, sound, caller)).map((wav) => ({ type, input_audio: { data: toBase64(wav), format: "wav" } }));
     }
 
     const inChat = type === "file" || type === "image_url";
     if (!inChat && type !== "input_file" && type !== "input_image") return undefined;
     const file = field(field(part, "file") ?? part, "file_data");
     const { start, bytes } = inline(file ?? field(image, "url") ?? image);
-    if (!heic.test(start) && !start.startsWith("%PDF-")) {
+    if (!heic.test(start) && !pdf.test(start)) {
       if (file === undefined || type === "image_url" || type === "input_image") return undefined;
       throw new BlindlotError("rejected", "this file is no PDF or HEIC, and no other's metadata can be removed");
     }
@@ -113,9 +134,16 @@ export class Converter {
     });
   }
 
+  /** Files take turns, since each needs a worker and much memory. */
+  #decode(decode: Decoder, file: Bytes): Promise<Uint8Array[]> {
+    const result = this.#turn.then(() => withSteps(this.spawn, (step) => decode(file, this.codecs, step)));
+    this.#turn = result.then(() => undefined, () => undefined);
+    return result;
+  }
+
   async #once(decode: Decoder, file: Bytes, caller: string): Promise<Uint8Array[]> {
     const key = JSON.stringify([decode === recording, caller, toBase64(new Uint8Array(await crypto.subtle.digest("SHA-256", file)))]);
-    const result = this.#results.get(key) ?? (await decode(file, this.codecs));
+    const result = this.#results.get(key) ?? (await this.#decode(decode, file));
     this.#results.delete(key);
     this.#results.set(key, result);
     let size = 0;

@@ -1,4 +1,4 @@
-import { type Codecs, jpegQuality, missing } from "./decoders.js";
+import { type Codecs, missing } from "./decoders.js";
 import { BlindlotError } from "./errors.js";
 
 async function importPDFium() {
@@ -17,18 +17,11 @@ async function importLibheif() {
   }
 }
 
-async function importJPEG() {
-  try {
-    return await import("jpeg-js");
-  } catch (cause) {
-    throw missing("jpeg-js", cause);
-  }
-}
-
 /** Node.js has no decoders of its own, so each comes from an optional package. Those for recordings bring code under the GPL, which an app could not ship. */
 export const codecs: Codecs = {
   startPDFium: async () => (await importPDFium()).PDFiumLibrary.init(),
   libheif: async () => (await importLibheif()).default,
-  encodeJPEG: async (pixels) => (await importJPEG()).default.encode(pixels, jpegQuality).data,
-  decodeSound: () => Promise.reject(new BlindlotError("rejected", "this recording cannot be converted under Node.js: send it as WAV or MP3")),
+  soundDecoder() {
+    throw new BlindlotError("rejected", "this recording cannot be converted under Node.js: send it as WAV or MP3");
+  },
 };

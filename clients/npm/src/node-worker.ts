@@ -2,7 +2,7 @@ import fs from "node:fs";
 import path from "node:path";
 import { rootCertificates } from "node:tls";
 import { parentPort, workerData } from "node:worker_threads";
-import { type NodeHost, startGo } from "./core.js";
+import type { NodeHost } from "./core.js";
 import { BlindlotError } from "./errors.js";
 import { folderLock } from "./folder-lock.js";
 import { dial } from "./node-dial.js";
@@ -29,10 +29,10 @@ async function hostFor(state: string): Promise<NodeHost> {
   return { kind: "node", folder, lock: folderLock(folder), publicRoots: [...rootCertificates, addedRoots.trim()].join("\n"), proxies, dial };
 }
 
-async function start() {
+async function compile(program: "client" | "converter") {
   Object.assign(globalThis, { fs, path }); // for Go's package os
-  const module = await WebAssembly.compile(await fs.promises.readFile(new URL("./blindlot.wasm", import.meta.url)));
-  return startGo(module);
+  const file = program === "client" ? new URL("./blindlot.wasm", import.meta.url) : new URL("./convert.wasm", import.meta.url);
+  return WebAssembly.compile(await fs.promises.readFile(file));
 }
 
-parentPort?.on("message", serve((message) => parentPort?.postMessage(message), start, hostFor));
+parentPort?.on("message", serve((message) => parentPort?.postMessage(message), compile, hostFor));

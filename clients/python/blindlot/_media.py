@@ -27,9 +27,12 @@ _MAX_REMEMBERED = 64 << 20
 _CALLER_HEADERS = ("blindlot-chat", "authorization", "api-key", "x-api-key", "openai-organization", "openai-project")
 _CALLER_FIELDS = ("user", "safety_identifier")
 # A HEIC starts with three zero bytes, which are AAAA in base64.
-_SIGNS = (b'"file_data"', b'"input_audio"', b";base64,AAAA", b";base64,JVBER")
+_SIGNS = (b'"file_data"', b'"input_audio"', b";base64,AAAA", b";base64,JVBER", b"pdf;base64,")
+# Readers let a byte order mark, or a web server's stray lines, come before a PDF.
+_PDF = re.compile(rb"(\xef\xbb\xbf)?[\t-\r -~]{0,1024}?%PDF-")
 _HEIC = re.compile(rb".{4}ftyp(.{4}){0,12}?he(ic|ix|im|is)", re.DOTALL)
 _WAV_OR_MP3 = re.compile(rb"RIFF|ID3|\xff[\xe2-\xe7\xf2-\xf7\xfa-\xff]")
+_AAC_OR_FLAC = re.compile(rb"fLaC|\xff[\xf0\xf1\xf8\xf9]")
 
 
 class _Memory:
@@ -74,16 +77,26 @@ def _field(value: object, name: str) -> object:
 def _bytes_of(inline: object) -> bytes:
     """Return the bytes of base64 or of a data: URL, and none for anything else."""
     try:
-        return base64.b64decode(inline.rpartition(";base64,")[2] + "==") if isinstance(inline, str) else b""
+        digits = "".join(inline.rpartition(";base64,")[2].split()).rstrip("=") if isinstance(inline, str) else ""
+        return base64.b64decode(digits + "=" * (-len(digits) % 4), altchars=b"-_", validate=True)
     except ValueError:
         return b""
+
+
+def _sound_to_convert(file: bytes) -> bytes:
+    """Return a recording without the ID3 tags before it, and nothing for a WAV or MP3."""
+    start = 0
+    while file.startswith(b"ID3", start) and len(head := file[start : start + 10]) == 10:
+        footer = 10 if head[5] & 0x10 else 0
+        start += 10 + footer + sum((byte & 0x7F) << 7 * (3 - i) for i, byte in enumerate(head[6:]))
+    return file[start:] if _AAC_OR_FLAC.match(file, start) or not _WAV_OR_MP3.match(file) else b""
 
 
 def _convert_part(part: object, caller: str) -> list[object]:
     kind, image = _field(part, "type"), _field(part, "image_url")
     if kind == "input_audio":
-        file = _bytes_of(_field(_field(part, "input_audio"), "data"))
-        if not file or _WAV_OR_MP3.match(file):
+        file = _sound_to_convert(_bytes_of(_field(_field(part, "input_audio"), "data")))
+        if not file:
             return [part]
         data = base64.b64encode(_memory.convert(_decoders.recording, file, caller)[0]).decode()
         return [{"type": kind, "input_audio": {"data": data, "format": "wav"}}]
@@ -92,7 +105,7 @@ def _convert_part(part: object, caller: str) -> list[object]:
         return [part]
     inline = _field(_field(part, "file") or part, "file_data")
     file = _bytes_of(inline or _field(image, "url") or image)
-    decode = _decoders.heic_photo if _HEIC.match(file) else _decoders.pdf_pages if file.startswith(b"%PDF-") else None
+    decode = _decoders.heic_photo if _HEIC.match(file) else _decoders.pdf_pages if _PDF.match(file) else None
     if decode is None:
         if inline is not None and kind in ("file", "input_file"):
             raise Error("rejected", "this file is no PDF or HEIC, and no other's metadata can be removed")
@@ -124,8 +137,8 @@ def _convert_form(body: bytes, boundary: bytes, caller: str) -> bytes:
     fields = (b"\r\n" + body).split(delimiter := b"\r\n--" + boundary)
     for i, field in enumerate(fields):
         head, blank, file = field.partition(b"\r\n\r\n")
-        if b'; name="file"' in head and file and not _WAV_OR_MP3.match(file):
-            fields[i] = head + blank + _memory.convert(_decoders.recording, file, caller)[0]
+        if b'; name="file"' in head and (sound := _sound_to_convert(file)):
+            fields[i] = head + blank + _memory.convert(_decoders.recording, sound, caller)[0]
     return delimiter.join(fields)[2:]
 
 

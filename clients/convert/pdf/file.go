@@ -1,0 +1,126 @@
+package pdf
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// read returns the catalog of a file that PDFium has saved. Such a file is not encrypted, and has each object once, in plain sight,
+// with true lengths. So it can be read from start to end.
+func read(saved []byte) dict {
+	l := &lexer{rest: saved, objects: map[int]*indirect{}}
+	var last [2]object
+	for l.more() {
+		o := l.next()
+		switch as[keyword](o) {
+		case "obj":
+			l.numbered(int(as[float64](last[0]))).value = l.body()
+		case "trailer":
+			return as[dict](as[dict](l.next())["Root"])
+		}
+		last = [2]object{last[1], o}
+	}
+	return nil
+}
+
+// body reads what follows "obj". A null becomes false, so that only a missing object is nil.
+func (l *lexer) body() object {
+	value := l.next()
+	if _, stray := value.(keyword); stray || value == nil {
+		return false
+	}
+	if !l.more() || !l.skip("stream\r\n") {
+		return value
+	}
+	length := as[float64](as[dict](value)["Length"])
+	if length < 0 || length > float64(len(l.rest)) || as[dict](value) == nil {
+		return nil
+	}
+	data := l.rest[:int(length):int(length)]
+	l.rest = l.rest[len(data):]
+	return &stream{as[dict](value), data}
+}
+
+// A writer numbers each indirect object when it first meets it.
+type writer struct {
+	bytes.Buffer
+	numbers map[*indirect]int
+	queue   []*indirect
+}
+
+// write returns a file with all that the catalog leads to.
+func write(catalog dict) []byte {
+	w := writer{numbers: map[*indirect]int{}, queue: []*indirect{{catalog}}}
+	w.WriteString("%PDF-1.7\n")
+	table := []byte("0000000000 65535 f \n")
+	for i := 0; i < len(w.queue); i++ {
+		table = fmt.Appendf(table, "%010d 00000 n \n", w.Len())
+		fmt.Fprintf(&w, "%d 0 obj\n", i+1)
+		w.put(w.queue[i].value)
+		w.WriteString("\nendobj\n")
+	}
+	size := len(w.queue) + 1
+	fmt.Fprintf(&w, "xref\n0 %d\n%strailer\n<</Size %d/Root 1 0 R>>\nstartxref\n%d\n%%%%EOF\n", size, table, size, w.Len())
+	return w.Bytes()
+}
+
+func (w *writer) put(o object) {
+	switch o := o.(type) {
+	case bool:
+		fmt.Fprint(w, o)
+	case float64:
+		w.WriteString(strconv.FormatFloat(o, 'f', -1, 64))
+	case string:
+		fmt.Fprintf(w, "<%x>", o)
+	case name:
+		w.WriteByte('/')
+		for _, c := range []byte(o) {
+			if c <= ' ' || c > '~' || strings.IndexByte(delimiters+"#", c) >= 0 {
+				fmt.Fprintf(w, "#%02x", c)
+			} else {
+				w.WriteByte(c)
+			}
+		}
+	case array:
+		w.WriteByte('[')
+		for _, element := range o {
+			w.put(element)
+		}
+		w.WriteByte(']')
+	case dict:
+		w.WriteString("<<")
+		for _, key := range slices.Sorted(maps.Keys(o)) {
+			if o[key] != nil {
+				w.put(key)
+				w.put(o[key])
+			}
+		}
+		w.WriteString(">>")
+	case *stream:
+		o.dict["Length"] = float64(len(o.data))
+		w.put(o.dict)
+		fmt.Fprintf(w, "stream\r\n%s\r\nendstream", o.data)
+	case *indirect:
+		if w.numbers[o] == 0 {
+			w.queue = append(w.queue, o)
+			w.numbers[o] = len(w.queue)
+		}
+		fmt.Fprintf(w, "%d 0 R", w.numbers[o])
+	default:
+		w.WriteString("null")
+	}
+	w.WriteByte(' ')
+}
+
+func newStream(d dict, data []byte) *indirect { return &indirect{&stream{d, data}} }
+
+func arrayOf(numbers ...float64) (list array) {
+	for _, number := range numbers {
+		list = append(list, number)
+	}
+	return list
+}

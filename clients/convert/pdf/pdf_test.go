@@ -1,0 +1,129 @@
+package pdf
+
+import (
+	"bytes"
+	"compress/zlib"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"larchmere.example/blindlot/clients/convert/refusal"
+)
+
+// saved returns a file as PDFium saves it. Its one page has more keys and a drawing, and further objects are numbered from 5.
+func saved(pageKeys, drawing string, objects ...string) []byte {
+	objects = append([]string{
+		"<</Pages 2 0 R>>", "<</Kids[3 0 R]/MediaBox[0 0 595 842]>>", "<</Parent 2 0 R/Contents 4 0 R" + pageKeys + ">>", streamOf("", drawing),
+	}, objects...)
+	file := []byte("%PDF-1.7\r\n")
+	for i, o := range objects {
+		file = fmt.Appendf(file, "%d 0 obj\r\n%s\r\nendobj\r\n", i+1, o)
+	}
+	return append(file, "trailer\r\n<</Root 1 0 R>>\r\n%%EOF\r\n"...)
+}
+
+func streamOf(keys, data string) string {
+	return fmt.Sprintf("<<%s/Length %d>>stream\r\n%s\r\nendstream", keys, len(data), data)
+}
+
+func packed(text string) string {
+	var out bytes.Buffer
+	w := zlib.NewWriter(&out)
+	w.Write([]byte(text))
+	w.Close()
+	return out.String()
+}
+
+const (
+	twoFonts = "/Resources<</Font<</Good<</Subtype/Type1/BaseFont/Helvetica>>/Bad<</Subtype/TrueType/BaseFont/Webdings>>>>/XObject<</X 5 0 R>>>>"
+	flateKey = "/Subtype/Form/Filter/FlateDecode"
+)
+
+var scanCases = map[string]struct {
+	drawing, form string
+	want          error
+}{
+	"a bad font that is not used":        {drawing: "/Bad 9 Tf /Good 9 Tf (a) Tj"},
+	"only its spaces":                    {drawing: "/Bad 9 Tf ( ) Tj"},
+	"a bad font that Q restores":         {drawing: "/Bad 9 Tf q /Good 9 Tf Q [(a) 3] TJ", want: errFont},
+	"a bad font that a form inherits":    {drawing: "/Good 9 Tf /X Do /Bad 9 Tf /X Do", form: streamOf("", "<61> '"), want: errFont},
+	"a bad font after an inline picture": {drawing: "BI /W 1 ID (\xff EI \n/Bad 9 Tf (a) Tj", want: errFont},
+	"a font that the page lacks":         {drawing: "/None 9 Tf (a) Tj", want: errDamaged},
+	"a form that the file lacks":         {drawing: "/X Do", want: errDamaged},
+	"a form that draws itself":           {drawing: "/X Do", form: streamOf("", "/X Do")},
+	"a stream with no checksum":          {drawing: "/X Do", form: streamOf(flateKey, strings.TrimSuffix(packed("q"), "\x00r\x00r"))},
+	"a stream with a wrong checksum":     {drawing: "/X Do", form: streamOf(flateKey, strings.ReplaceAll(packed("q"), "\x00r", "\x00s")), want: errDamaged},
+	"a cut stream":                       {drawing: "/X Do", form: streamOf(flateKey, packed("0 0 9 9 re f")[:9]), want: errDamaged},
+}
+
+func scanCaseFile(drawing, form string) []byte {
+	if form == "" {
+		return saved(twoFonts, drawing)
+	}
+	return saved(twoFonts, drawing, form)
+}
+
+func TestOnlyWhatAPageDrawsCanRefuseIt(t *testing.T) {
+	for name, c := range scanCases {
+		file := scanCaseFile(c.drawing, c.form)
+		if _, err := Prepare(file, file); !errors.Is(err, c.want) {
+			t.Errorf("%s gave %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestALongPageIsCutInTheOrderOfReading(t *testing.T) {
+	for turn, fromTop := range map[int]bool{0: true, 90: false, 180: false, 270: true} {
+		pieces := page{box: box{0, 0, 595, 14400}, turn: turn, hasText: true}.pieces()
+		if fromTop {
+			slices.Reverse(pieces)
+		}
+		reached := 20.0
+		for _, piece := range pieces {
+			if piece.bottom > reached-20 || piece.height() > 1200 || piece.width() != 595 {
+				t.Errorf("turned by %d, %v follows %v", turn, piece, reached)
+			}
+			reached = piece.top
+		}
+		if reached < 14399.99 {
+			t.Errorf("turned by %d, the pieces end at %v", turn, reached)
+		}
+	}
+	if scan := (page{box: box{0, 0, 3024, 4032}}); len(scan.pieces()) != 1 {
+		t.Error("a phone's scan was cut")
+	}
+}
+
+func TestWrappingLosesNoCharacter(t *testing.T) {
+	const text = "Stop warfarin on Monday, and take acetylsalicylic acid ≥ 75 mg"
+	for width := 0.1; width < 40; width += 0.7 {
+		if lines := fallback().wrap(text, width); strings.Join(lines, "") != text {
+			t.Errorf("at %v: %q", width, lines)
+		}
+	}
+}
+
+// A file is refused with a code, or becomes one that has pages.
+func FuzzPrepare(f *testing.F) {
+	for _, c := range scanCases {
+		f.Add(scanCaseFile(c.drawing, c.form))
+	}
+	for _, mark := range []string{
+		"/Widget/FT/Tx/Ff 16777216/MaxLen 5/V(a)/MK<</R 90/BG[1]>>", "/Widget/FT/Ch/Opt[[(a)(b)]]/V(a)", "/Widget/FT/Btn/V/Yes",
+		"/FreeText/RC(<p>a</p>)/RD[1 1 1 1]/CL[0 0 9 9]", "/Line/L[0 0 9 9]/LE[/OpenArrow/ROpenArrow]/Contents(a)", "/Stamp", "/Caret",
+	} {
+		f.Add(saved("/Annots[<</Rect[0 0 90 20]/Subtype"+mark+">>]", ""))
+	}
+	f.Add(saved("/Resources<</Font<</F<</BaseFont/Times/Encoding<</Differences[1/uni2265]>>>>>>>>", "/F 9 Tf (\\1a) Tj"))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		out, err := Prepare(file, file)
+		if refused := new(*refusal.Error); err != nil && !errors.As(err, refused) {
+			t.Errorf("it failed with %v", err)
+		}
+		if pages, whole := appendPages(nil, read(out)["Pages"], map[object]bool{}); err == nil && (!whole || len(pages) == 0) {
+			t.Errorf("it became %q", out)
+		}
+	})
+}
