@@ -39,7 +39,7 @@ func (c *Client) RoundTrip(req *http.Request) (*http.Response, error) {
 	case openai.Chat:
 	case openai.Responses:
 		q.UntilEOF = true
-		if translation, q.Body, err = openai.NewResponse(body, &c.items); err == nil {
+		if translation, q.Body, err = openai.NewResponse(body, &c.items, q.Headers); err == nil {
 			q.Fields = translation.Caller
 		}
 	case openai.Embeddings:

@@ -70,7 +70,8 @@ func (c *Conversation) AttachToolCall(id, name, arguments string) {
 
 // AddToolResult adds a turn that answers the call with that ID.
 func (c *Conversation) AddToolResult(callID, text string) {
-	c.request.Messages = append(c.request.Messages, message{Role: "tool", Content: text, CallID: callID})
+	c.Add("tool", text)
+	c.request.Messages[len(c.request.Messages)-1].CallID = callID
 }
 
 // OfferTool lets the model call a function. Its parameters are a JSON schema.

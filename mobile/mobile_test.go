@@ -323,3 +323,12 @@ func TestGobindBindsEverything(t *testing.T) {
 		}
 	}
 }
+
+func TestAPhotoJoinsAToolsResult(t *testing.T) {
+	c := NewConversation()
+	c.AddToolResult("call", "This box was recalled.")
+	c.Attach([]byte("photo"))
+	if got := string(c.Request()); !strings.Contains(got, `"content":[{"text":"This box was recalled.","type":"text"},{"image_url"`) || !strings.Contains(got, `"tool_call_id":"call"`) {
+		t.Errorf("the request is %s", got)
+	}
+}

@@ -24,6 +24,7 @@ func main() {
 		fmt.Fprintf(os.Stderr, "blindlot-proxy: %v\nusage: blindlot-proxy %s\n", err, proxy.Usage)
 		os.Exit(2)
 	}
+	signal.Ignore(syscall.SIGPIPE) // Otherwise the loss of whoever reads its output would end every open answer.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	if err := c.Run(ctx); err != nil {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"os/signal"
+	"syscall"
 
 	"larchmere.example/blindlot/internal/phone/proxy"
 )
@@ -25,5 +27,6 @@ func runProxy(ctx context.Context, args []string) error {
 	if err := c.Check(); err != nil {
 		return usageError("%v", err)
 	}
+	signal.Ignore(syscall.SIGPIPE) // Otherwise the loss of whoever reads its output would end every open answer.
 	return c.Run(ctx)
 }

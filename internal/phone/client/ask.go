@@ -175,7 +175,7 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	began := time.Now()
 	switch {
 	case c.isClosed():
-		return nil, call.Errorf(call.Canceled, "the client is closed")
+		return nil, errClosed
 	case ctx.Err() != nil:
 		return nil, call.Explain(call.Wrap(call.Unavailable, ctx.Err()), ctx.Err())
 	}

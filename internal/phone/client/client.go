@@ -223,10 +223,13 @@ func (c *Client) refresh(ctx context.Context, newView bool) error {
 // callLimit bounds a Refresh or a Refill whose context has no earlier deadline.
 const callLimit = 30 * time.Second
 
-var errOutOfTime = errors.New("the call ran out of time on the device")
+var errOutOfTime, errClosed = errors.New("the call ran out of time on the device"), call.Errorf(call.Canceled, "the client is closed")
 
 // pinned makes a call that waits for the servers, without letting them outwait a prepared draw.
 func (c *Client) pinned(ctx context.Context, work func(context.Context) error) error {
+	if c.isClosed() {
+		return errClosed
+	}
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	var until time.Time

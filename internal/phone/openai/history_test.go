@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 func deltas(each ...string) string {
@@ -69,7 +71,7 @@ func TestAStoppedAnswerGoesBackAsFarAsItCame(t *testing.T) {
 		memory := new(Memory)
 		defer memory.Clear()
 		// The app reads no further, so the translation never sees the answer end.
-		r, _, _ := NewResponse([]byte(`{"input":"q","stream":true}`), memory)
+		r, _, _ := NewResponse([]byte(`{"input":"q","stream":true}`), memory, chat.Caller{})
 		from := r.Translate(io.MultiReader(strings.NewReader(events), iotest.ErrReader(io.ErrClosedPipe)))
 		var out []byte
 		for piece := make([]byte, 1<<12); strings.Count(string(out), `.delta`+"\n") < 2; {

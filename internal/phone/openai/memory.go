@@ -27,7 +27,8 @@ type Memory struct {
 // A kept item has its text apart, since that grows as the answer arrives.
 type kept struct {
 	item
-	text []byte
+	text   []byte
+	sender string // the only one who may refer to it
 }
 
 func (i item) size() int {
@@ -35,13 +36,13 @@ func (i item) size() int {
 }
 
 // keep adds an item that has no text yet. It must be called before the app learns the item's ID, since the app may stop the answer at any word.
-func (m *Memory) keep(it item) {
+func (m *Memory) keep(sender string, it item) {
 	if m == nil {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.items = append(m.items, kept{item: it})
+	m.items = append(m.items, kept{item: it, sender: sender})
 	m.grew(it.size())
 }
 
@@ -81,11 +82,11 @@ func (m *Memory) find(id chat.Name) *kept {
 	return nil
 }
 
-func (m *Memory) recall(id chat.Name) (item, bool) {
+func (m *Memory) recall(sender string, id chat.Name) (item, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	k := m.find(id)
-	if k == nil {
+	if k == nil || k.sender != sender {
 		return item{}, false
 	}
 	it := k.item

@@ -20,7 +20,7 @@ import (
 
 // asChat returns a request as a node would get it.
 func asChat(body string, memory *Memory) (string, error) {
-	_, translated, err := NewResponse([]byte(body), memory)
+	_, translated, err := NewResponse([]byte(body), memory, chat.Caller{})
 	if err != nil {
 		return "", err
 	}
@@ -63,7 +63,7 @@ func TestARequestBecomesAChat(t *testing.T) {
 }
 
 func translate(request string, memory *Memory, answer io.Reader) (string, error) {
-	r, _, _ := NewResponse([]byte(request), memory)
+	r, _, _ := NewResponse([]byte(request), memory, chat.Caller{})
 	out, err := io.ReadAll(r.Translate(answer))
 	return string(out), err
 }
@@ -136,4 +136,30 @@ func FuzzResponse(f *testing.F) {
 			translate(request, memory, strings.NewReader(answer))
 		}
 	})
+}
+
+func TestOnlyItsSenderMayReferToAnItem(t *testing.T) {
+	memory := new(Memory)
+	defer memory.Clear()
+	r, _, _ := NewResponse([]byte(`{"input":"q","user":"ann"}`), memory, chat.Caller{Lasting: "key", Passing: "1"})
+	id := r.open("msg_", item{}).id
+	for _, c := range []struct {
+		user    string
+		headers chat.Caller
+		may     bool
+	}{{"ann", chat.Caller{Lasting: "key", Passing: "2"}, true}, {"bob", chat.Caller{Lasting: "key"}, false}, {"ann", chat.Caller{Lasting: "other"}, false}} {
+		body := `{"user":"` + c.user + `","input":[{"type":"item_reference","id":"` + string(id) + `"}]}`
+		if _, _, err := NewResponse([]byte(body), memory, c.headers); (err == nil) != c.may {
+			t.Errorf("%+v got %v", c, err)
+		}
+	}
+}
+
+func TestNoSchemaIsDroppedFromText(t *testing.T) {
+	if got, err := asChat(`{"input":"q","text":{"verbosity":"low","format":{"type":"json_object","schema":{"required":["a"]}}}}`, nil); !strings.Contains(got, `"schema":{"required":["a"]}`) {
+		t.Errorf("got %s, %v", got, err)
+	}
+	if got, err := asChat(`{"input":"q","text":{"schema":{"required":["a"]}}}`, nil); err == nil {
+		t.Errorf("a schema that is one level too high gave %s", got)
+	}
 }

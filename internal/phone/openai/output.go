@@ -21,7 +21,7 @@ type openItem struct {
 // open begins an item with an ID that has the given prefix.
 func (r *Response) open(prefix string, it item) *openItem {
 	it.ID = chat.Name(prefix + rand.Text())
-	r.memory.keep(it)
+	r.memory.keep(r.sender, it)
 	r.output = append(r.output, nil)
 	return &openItem{id: it.ID, index: len(r.output) - 1}
 }

@@ -5,12 +5,14 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/wire/chat"
 )
 
 func TestNoSchemaIsTooDeepToRefuse(t *testing.T) {
 	for depth := 9990; depth < 10_000; depth++ {
 		schema := strings.Repeat(`{"a":`, depth-1) + "{}" + strings.Repeat("}", depth-1)
-		if _, _, err := NewResponse([]byte(`{"input":"q","tools":[{"type":"function","name":"f","parameters":`+schema+`}]}`), new(Memory)); err == nil {
+		if _, _, err := NewResponse([]byte(`{"input":"q","tools":[{"type":"function","name":"f","parameters":`+schema+`}]}`), new(Memory), chat.Caller{}); err == nil {
 			t.Errorf("a schema %d deep passed", depth)
 		}
 	}
@@ -27,7 +29,7 @@ func TestAnItemWhoseTextWouldBeDroppedIsRefused(t *testing.T) {
 		`{"type":"function_call","call_id":"a","name":"f","args":"{\"mg\":5}"}`:               `"arguments"`,
 		`{"role":"user","text":"Is it safe?"}`:                                                `"content"`,
 	} {
-		if _, _, err := NewResponse([]byte(`{"input":[`+item+`]}`), new(Memory)); err == nil || !strings.Contains(err.Error(), named) {
+		if _, _, err := NewResponse([]byte(`{"input":[`+item+`]}`), new(Memory), chat.Caller{}); err == nil || !strings.Contains(err.Error(), named) {
 			t.Errorf("%s: %v", item, err)
 		}
 	}
@@ -39,7 +41,7 @@ func TestAnItemWhoseTextWouldBeDroppedIsRefused(t *testing.T) {
 }
 
 func TestAResponseWithNoFinishReasonIsNotCompleted(t *testing.T) {
-	r, _, _ := NewResponse([]byte(`{"input":"q","stream":true}`), new(Memory))
+	r, _, _ := NewResponse([]byte(`{"input":"q","stream":true}`), new(Memory), chat.Caller{})
 	got, err := io.ReadAll(r.Translate(strings.NewReader(`data: {"choices":[{"delta":{"content":"You may"}}]}` + "\n\ndata: [DONE]\n\n")))
 	if !errors.Is(err, ErrNotChat) || strings.Contains(string(got), "response.completed") {
 		t.Errorf("got %s, %v", got, err)

@@ -29,6 +29,7 @@ type request struct {
 			chat.NamedSchema
 			Type chat.Name `json:"type"`
 		} `json:"format"`
+		Other jsontext.Value `json:",embed"`
 	} `json:"text"`
 	Reasoning struct {
 		Effort chat.Name `json:"effort"`
@@ -169,14 +170,14 @@ func (p *part) Check() error {
 }
 
 // chat returns the request as a chat's. It has not been cleaned.
-func (r *request) chat(earlier *Memory) (*chat.Request, error) {
+func (r *request) chat(earlier *Memory, sender string) (*chat.Request, error) {
 	if r.PreviousResponseID != "" || r.Background {
 		return nil, errors.New(`no node keeps a conversation, so "previous_response_id" and "background" cannot work: send the earlier items in "input"`)
 	}
 	if r.TopLogprobs != 0 {
 		return nil, errors.New(`"top_logprobs" is not supported in the Responses API: ask for a chat completion`)
 	}
-	if err := chat.RefuseUnknown(r.Other); err != nil {
+	if err := errors.Join(chat.RefuseUnknown(r.Other), chat.RefuseUnknown(r.Text.Other)); err != nil {
 		return nil, err
 	}
 	c := &chat.Request{
@@ -194,9 +195,9 @@ func (r *request) chat(earlier *Memory) (*chat.Request, error) {
 		return nil, err
 	}
 	if format := r.Text.Format; format != nil && format.Type != "text" {
-		c.ResponseFormat = &chat.ResponseFormat{Type: format.Type}
+		c.ResponseFormat = &chat.ResponseFormat{Type: format.Type, Schema: format.Schema}
 		if format.Type == "json_schema" {
-			c.ResponseFormat.JSONSchema = &format.NamedSchema
+			c.ResponseFormat = &chat.ResponseFormat{Type: format.Type, JSONSchema: &format.NamedSchema}
 		}
 	}
 	h := history{callIDs: map[string]string{}}
@@ -207,7 +208,7 @@ func (r *request) chat(earlier *Memory) (*chat.Request, error) {
 	for i, it := range r.Input.items {
 		if it.Type == referenceItem {
 			var ok bool
-			it, ok = earlier.recall(it.ID)
+			it, ok = earlier.recall(sender, it.ID)
 			recalled += it.size()
 			if !ok || recalled > maxRemembered {
 				return nil, fmt.Errorf(`input[%d] refers to an item that this device no longer holds: set "store" to false, and the SDK sends items whole`, i)

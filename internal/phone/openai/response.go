@@ -24,6 +24,7 @@ type Response struct {
 	Caller chat.Caller
 
 	stream bool
+	sender string
 	memory *Memory // nil if the app asked that nothing be kept
 	fields object  // of the response object
 
@@ -40,16 +41,18 @@ type Response struct {
 }
 
 // NewResponse reads a request of the Responses API, and returns the body of the chat that stands for it.
-func NewResponse(body []byte, memory *Memory) (*Response, []byte, error) {
+func NewResponse(body []byte, memory *Memory, headers chat.Caller) (*Response, []byte, error) {
 	var in request
 	if err := chat.Decode(body, &in); err != nil {
 		return nil, nil, err
 	}
-	asked, err := in.chat(memory)
+	caller := chat.CallerIn(in.Other)
+	sender := headers.Lasting + "\n" + caller.Lasting
+	asked, err := in.chat(memory, sender)
 	if err != nil {
 		return nil, nil, err
 	}
-	r := &Response{Caller: chat.CallerIn(in.Other), stream: in.Stream, fields: object{
+	r := &Response{Caller: caller, sender: sender, stream: in.Stream, fields: object{
 		"id": "resp_" + rand.Text(), "object": "response", "created_at": time.Now().Unix(), "model": cmp.Or(in.Model, Model),
 		"status": "in_progress", "output": []object{}, "error": nil, "incomplete_details": nil, "store": false,
 		"tools": []object{}, "tool_choice": "auto", "parallel_tool_calls": true,

@@ -13,6 +13,7 @@ import (
 )
 
 // An Account follows the user's JWT as it is renewed, in device.json or as an SDK's API key. The one that changed last is used.
+// An API key may instead only tell the proxy's users apart, and must then not leave the device. So it counts only if it is for the file's account, or the file has none.
 type Account struct {
 	// File is the path of device.json.
 	File string
@@ -21,7 +22,8 @@ type Account struct {
 	inFile, given, newest string
 }
 
-var jwtShape = regexp.MustCompile(`^eyJ[\w-]+\.[\w-]+\.[\w-]+$`)
+// jwtShape begins with an opening brace in base64.
+var jwtShape = regexp.MustCompile(`^e[w-z][\w-]+\.[\w-]+\.[\w-]+$`)
 
 // offer takes the API key of one of the owner's requests, which need not be a JWT.
 func (a *Account) offer(key string) {
@@ -30,43 +32,41 @@ func (a *Account) offer(key string) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if key != a.given {
-		a.readFile() // so that an earlier change to the file does not count as a later one
-		if a.given != "" || !outdated(key, a.inFile) {
-			a.newest = key
-		}
-		a.given = key
+	if key == a.given {
+		return
 	}
+	a.readFile() // so that an earlier change to the file does not count as a later one
+	sent, filed := claimsOf(key), claimsOf(a.inFile)
+	if filed.Subject != nil && (string(sent.Subject) != string(filed.Subject) || sent.Issuer != filed.Issuer) {
+		return
+	}
+	if a.given != "" || !outdated(sent, filed) {
+		a.newest = key
+	}
+	a.given = key
 }
 
 // outdated reports whether a key seems no newer than the JWT in the file. Of the first key that it is sent, the proxy cannot know
 // when it changed: an SDK may have been sending it since before the proxy was started.
-func outdated(key, inFile string) bool {
-	sent, filed := claimsOf(key), claimsOf(inFile)
-	switch {
-	case sent == nil || filed == nil:
-		return false
-	case sent.IssuedAt != 0 && filed.IssuedAt != 0:
+func outdated(sent, filed claims) bool {
+	if sent.IssuedAt != 0 && filed.IssuedAt != 0 {
 		return sent.IssuedAt <= filed.IssuedAt
-	default:
-		return sent.Expiry <= filed.Expiry
 	}
+	return sent.IssuedAt+sent.Expiry != 0 && filed.IssuedAt+filed.Expiry != 0 && sent.Expiry <= filed.Expiry
 }
 
 type claims struct {
-	IssuedAt float64 `json:"iat"`
-	Expiry   float64 `json:"exp"`
+	Issuer   string          `json:"iss"`
+	Subject  json.RawMessage `json:"sub"` // Some providers write it as a number.
+	IssuedAt float64         `json:"iat"`
+	Expiry   float64         `json:"exp"`
 }
 
-// claimsOf returns what a JWT says of its times, or nil. Issuers check its signature.
-func claimsOf(jwt string) *claims {
-	if !jwtShape.MatchString(jwt) {
-		return nil
-	}
-	c := new(claims)
-	payload, err := base64.RawURLEncoding.DecodeString(strings.Split(jwt, ".")[1])
-	if err != nil || json.Unmarshal(payload, c) != nil || *c == (claims{}) {
-		return nil
+// claimsOf returns what can be read of a JWT. Issuers check its signature.
+func claimsOf(jwt string) (c claims) {
+	if parts := strings.Split(jwt, "."); len(parts) == 3 {
+		payload, _ := base64.RawURLEncoding.DecodeString(parts[1])
+		_ = json.Unmarshal(payload, &c)
 	}
 	return c
 }

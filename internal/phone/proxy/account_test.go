@@ -27,3 +27,25 @@ func TestAProxyThatHasJustStartedUsesTheLaterJWT(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAKeyForTheDevicesAccountBecomesItsJWT(t *testing.T) {
+	jwt := func(claims string) string {
+		return base64.RawURLEncoding.EncodeToString([]byte(`{ "typ": "JWT" }`)) + "." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".c"
+	}
+	own, renewed := jwt(`{"iss":"a","sub":"ann","iat":1}`), jwt(`{"iss":"a","sub":"ann","iat":2}`)
+	persons := []string{jwt(`{"iss":"a","sub":"bob","iat":3}`), jwt(`{"iss":"b","sub":"ann","iat":3}`), jwt(`{"iat":3}`)}
+	a := &Account{File: filepath.Join(t.TempDir(), "device.json")}
+	want := func(jwt string, after ...string) {
+		t.Helper()
+		for _, key := range after {
+			a.offer(key)
+		}
+		if got, _ := a.Token(t.Context()); got != jwt {
+			t.Errorf("it uses the JWT with %+v", claimsOf(got))
+		}
+	}
+	want(persons[0], persons[0])
+	os.WriteFile(a.File, []byte(`{"account_token":"`+own+`"}`), 0o600)
+	want(own, persons...)
+	want(renewed, append([]string{renewed}, persons...)...)
+}

@@ -44,3 +44,14 @@ func TestANamedAnswerBelongsToItsChatAndItsCaller(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosedClientCallsNoServer(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		p.Close()
+		for _, err := range []error{p.Refresh(t.Context()), p.Refill(t.Context())} {
+			if paths := p.paths(); !errors.Is(err, blindlot.Canceled) || paths != nil {
+				t.Errorf("got %v, after requests for %v", err, paths)
+			}
+		}
+	})
+}
