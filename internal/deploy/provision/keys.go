@@ -79,10 +79,10 @@ func (j *job) keys() {
 			keys.PreviousLog = j.keepLogKey(previous(LogKeyFile))
 		}
 		j.keepAuthority()
-		j.updateRegister()
+		j.registerNewNames()
 	case Relays:
 		j.keepAuthority()
-		j.updateRegister()
+		j.registerNewNames()
 	default:
 		keys.Witness = notesign.NewWitnessSigner(string(j.party), seed(WitnessKeyFile)).Key()
 		j.keepAuthority()

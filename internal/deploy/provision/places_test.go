@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -84,4 +85,20 @@ func TestPhonesMustKnowATLSAuthorityBeforeServersUseIt(t *testing.T) {
 		refuses(t, f, "lack the new authority", func() error { return Advance(f, top, p, TLSAuthority, Retire, unpublished) })
 		must(t, Advance(f, top, p, TLSAuthority, Retire, published))
 	}
+}
+
+func TestMakingKeysRemovesAndPlacesNoMachine(t *testing.T) {
+	f, top := provisioned(t)
+	before := files(t, f)
+	for _, p := range []Party{Operator, Relays} {
+		must(t, errors.Join(Keys(f, without("gateway-3"), p, Options{}), Keys(f, without("relay-3"), p, Options{}), Keys(f, replacing(t, "ledger-0b"), p, Options{})))
+	}
+	if paths := changed(before, files(t, f)); paths != nil {
+		t.Errorf("it changed %v", paths)
+	}
+	// A host may be corrected until the machine has a folder.
+	f = Folder(t.TempDir())
+	must(t, Keys(f, top, Operator, Options{}))
+	machineIn(top, "gateway-1").Host = "127.0.0.9"
+	must(t, All(f, top, Options{}))
 }

@@ -95,6 +95,13 @@ func (j *job) registers() (before, r register) {
 	return before, r
 }
 
+// registerNewNames tells the other parties of new machines. It removes and replaces none, since only a step that asks the fleet can tell that its topology is the newest.
+func (j *job) registerNewNames() {
+	before, r := j.registers()
+	maps.Copy(r, before)
+	j.writeJSON(publicFile(j.party, registerFile), r)
+}
+
 // updateRegister brings the party's register in line with the topology.
 func (j *job) updateRegister() register {
 	before, r := j.registers()
