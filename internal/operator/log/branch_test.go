@@ -2,6 +2,7 @@ package log
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -13,13 +14,16 @@ import (
 	"larchmere.example/blindlot/internal/testkit/simhost"
 )
 
+// unsettled is the settler of a sender that has no cosigned checkpoint.
+func unsettled(context.Context) (settlement, error) { return settlement{}, nil }
+
 // cosignAside has some witnesses cosign the acknowledged entries and more, which commas part, as a leader that then dies does.
 func (c *cluster) cosignAside(entry string, from, to int) {
 	n, err := newNotary(c.configs[0], simhost.NewEnv(c.t, "dead"))
 	ok(c.t, err)
 	defer n.client.CloseIdleConnections()
 	n.witnesses = n.witnesses[from:to]
-	req := n.sign(loneStore(c.t.TempDir()), merkle.Tree{}.With(append(slices.Clone(c.acked), bytes.Split([]byte(entry), []byte(", "))...)), int64(len(c.acked)))
+	req := n.sign(loneStore(c.t.TempDir()), merkle.Tree{}.With(append(slices.Clone(c.acked), bytes.Split([]byte(entry), []byte(", "))...)), int64(len(c.acked)), unsettled)
 	eventually(c.t, "they have cosigned "+entry, func() bool {
 		_, refusals := n.tryAll(simhost.Context(c.t), req)
 		return errors.Join(refusals...) == nil

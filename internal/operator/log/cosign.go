@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -35,6 +34,8 @@ type prover interface {
 type provable interface {
 	Size() int64
 	prover
+	// rootAt returns the root of its first entries.
+	rootAt(ctx context.Context, size int64) (tlog.Hash, error)
 	// bundle returns the entries of one bundle, and the inclusion proof of the first.
 	bundle(ctx context.Context, index uint64) ([][]byte, tlog.RecordProof, error)
 }
@@ -47,6 +48,11 @@ type stored struct {
 
 func (s stored) proveFrom(ctx context.Context, old int64) (tlog.TreeProof, error) {
 	return s.store.ProveTree(ctx, s.Tree, old)
+}
+
+func (s stored) rootAt(ctx context.Context, size int64) (tlog.Hash, error) {
+	prefix, err := s.store.Prefix(ctx, s.Tree, size)
+	return prefix.Root(), err
 }
 
 func (s stored) bundle(ctx context.Context, index uint64) ([][]byte, tlog.RecordProof, error) {
@@ -69,8 +75,7 @@ type request struct {
 	forWitnesses []byte
 	// withdrawn, unless it is nil, says that nothing more of the request may be sent.
 	withdrawn func() bool
-	// settled, unless it is nil, holds the newest checkpoint that this leader has had a quorum cosign, if any.
-	settled *atomic.Pointer[settlement]
+	settled   settler
 }
 
 // A cosignature is a witness's checked answer.
@@ -104,7 +109,7 @@ func (l *leadership) cosign(ctx context.Context) {
 	r := round{request: request{tree: stored{}}}
 	var again, stragglers <-chan time.Time
 	var asked int
-	var settled atomic.Pointer[settlement]
+	settled := settlerOf(l.store, func() machine { return l.view.Load().machine })
 	ask := func() {
 		if r.included > 0 {
 			r = round{request: r.request}
@@ -124,13 +129,11 @@ func (l *leadership) cosign(ctx context.Context) {
 		// cosigns anew.
 		_ = l.commit(ctx, l.term, checkpointCommand(r.note()))
 		r.included, stragglers = len(r.sigs), nil
-		r.settled.Store(&settlement{r.tree.(stored), r.note()})
 	}
 	for {
 		v := l.view.Load()
 		if v.tree.Size() != r.tree.Size() {
-			r = round{request: l.notary.sign(l.store, v.tree, v.cosigned)}
-			r.settled = &settled
+			r = round{request: l.notary.sign(l.store, v.tree, v.cosigned, settled)}
 			ask()
 		}
 		select {

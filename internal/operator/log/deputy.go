@@ -225,8 +225,9 @@ func (d *Deputy) act(ctx context.Context, cfg *DeputyConfig) (err error) {
 	}
 	latest, tree := d.mirror.Draft()
 	root, own := latest.Root(), latest.Checkpoint()
+	settled := settlement{&borrowed{Draft: tree, notary: d.notary}, root.Note(own)}
 	own.Cosignatures = nil
-	behind, err := d.cosign(ctx, tree, own.Size, root.Note(own))
+	behind, err := d.cosign(ctx, tree, settled, root.Note(own))
 	if !behind {
 		return err
 	}
@@ -244,17 +245,20 @@ func (d *Deputy) act(ctx context.Context, cfg *DeputyConfig) (err error) {
 	larger.Signatures = slices.DeleteFunc(larger.Signatures, func(s checkpoint.Signature) bool {
 		return !checkpoint.Cosigned{Tree: larger.Tree, Signatures: []checkpoint.Signature{s}}.SignedBy(root.Log.Origin, root.Log.Keys)
 	})
-	_, err = d.cosign(ctx, tree.With(entries), own.Size, root.Note(larger.Cosigned))
+	_, err = d.cosign(ctx, tree.With(entries), settled, root.Note(larger.Cosigned))
 	return err
 }
 
 // cosign gives the mirror the log's note of a tree with a fresh quorum. behind says that some witness claims to have seen more.
-func (d *Deputy) cosign(ctx context.Context, tree mirror.Draft, published uint64, note []byte) (behind bool, err error) {
+func (d *Deputy) cosign(ctx context.Context, tree mirror.Draft, settled settlement, note []byte) (behind bool, err error) {
 	for _, w := range d.notary.witnesses {
 		w.size = min(w.size, tree.Size())
 	}
 	text, _, _ := bytes.Cut(note, []byte("\n\n"))
-	req := request{tree: &borrowed{Draft: tree, notary: d.notary}, published: published, text: string(text) + "\n", checkpoint: note, forWitnesses: note}
+	req := request{
+		tree: &borrowed{Draft: tree, notary: d.notary}, published: uint64(settled.tree.Size()), text: string(text) + "\n", checkpoint: note, forWitnesses: note,
+		settled: func(context.Context) (settlement, error) { return settled, nil },
+	}
 	if bytes.HasPrefix(d.keptNote, []byte(req.text+"\n")) {
 		req.forWitnesses = d.keptNote
 	}
@@ -294,6 +298,10 @@ func (b *borrowed) proveFrom(_ context.Context, old int64) (tlog.TreeProof, erro
 		return nil, nil
 	}
 	return tlog.ProveTree(b.Size(), old, b)
+}
+
+func (b *borrowed) rootAt(_ context.Context, size int64) (tlog.Hash, error) {
+	return tlog.TreeHash(size, b)
 }
 
 func (b *borrowed) bundle(ctx context.Context, index uint64) ([][]byte, tlog.RecordProof, error) {

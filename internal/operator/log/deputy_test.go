@@ -62,12 +62,16 @@ func startOutage(t *testing.T) *outage {
 	ca, err := authority.New("witnesses")
 	ok(t, err)
 	o.cfg = DeputyConfig{Quorum: 5, WitnessRoots: tempFile(t, ca.CertPEM)}
-	for i := range o.Log.Witnesses {
-		name, seed := fmt.Sprint("keeper-", i), viewtest.Seed()
-		o.Log.Witnesses[i] = notesign.NewWitnessSigner(name, seed)
+	seeds := make([][32]byte, len(o.Log.Witnesses))
+	for i := range seeds {
+		seeds[i] = viewtest.Seed()
+		o.Log.Witnesses[i] = notesign.NewWitnessSigner(fmt.Sprint("keeper-", i), seeds[i])
 		o.Root.Witnesses[i] = o.Log.Witnesses[i].Key()
+	}
+	for i, seed := range seeds {
+		name, quorum := fmt.Sprint("keeper-", i), ours.Quorum{Size: o.cfg.Quorum, Witnesses: o.Root.Witnesses}
 		now := func() time.Time { return o.now().Add(time.Duration(o.wrong.Load())) }
-		o.cfg.Witnesses = append(o.cfg.Witnesses, startKeeper(t, name, seed, t.TempDir(), ca, o.Root.Log.Keys[0], now, ours.Quorum{}))
+		o.cfg.Witnesses = append(o.cfg.Witnesses, startKeeper(t, name, seed, t.TempDir(), ca, o.Root.Log.Keys[0], now, quorum))
 	}
 
 	party := mtlstest.New(t)
@@ -120,7 +124,7 @@ func (o *outage) offer(log *viewtest.Log, witnesses []Witness) {
 	ok(o.t, err)
 	signed := log.Checkpoint(o.now())
 	signed.Cosignatures = nil
-	req := request{tree: stored{tree, store}, text: string(signed.Text(log.Origin)), forWitnesses: append(log.NoteOf(signed), o.retiredSignature...)}
+	req := request{tree: stored{tree, store}, settled: unsettled, text: string(signed.Text(log.Origin)), forWitnesses: append(log.NoteOf(signed), o.retiredSignature...)}
 	eventually(o.t, "the witnesses cosign", func() bool {
 		_, refusals := n.tryAll(simhost.Context(o.t), req)
 		return refusals == nil
@@ -155,6 +159,19 @@ func (o *outage) wantNoAct(reason string) {
 	if o.deputy.mirror.Latest() != before {
 		o.t.Errorf("it has acted, and should have said: %s", reason)
 	}
+}
+
+// Three witnesses are on a branch that the log has given up, so no quorum is left without them.
+func TestADeputyShowsWitnessesTheStoredQuorum(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		o := startOutage(t)
+		dead := o.Log.Fork(o.Log.Size() - 1)
+		dead.AppendRaw([]byte("lost"))
+		o.offer(o.Log, o.cfg.Witnesses[3:])
+		o.offer(dead, o.cfg.Witnesses[:3])
+		o.passed.Store(int64(6 * time.Hour))
+		o.wantCurrent(o.Log.Size())
+	})
 }
 
 func TestADeputySpreadsWhatOneWitnessHasSeen(t *testing.T) {

@@ -180,9 +180,12 @@ func readSigner(path config.Path) (note.Signer, error) {
 }
 
 // sign signs a tree, all of whose entries must be committed. One that is not the published tree needs the consent of clears.
-func (n *notary) sign(store *merkle.Store, tree merkle.Tree, published int64) request {
+func (n *notary) sign(store *merkle.Store, tree merkle.Tree, published int64, settled settler) request {
 	text := string(tree.Head().Text(n.origin))
-	return request{tree: stored{tree, store}, published: uint64(published), text: text, checkpoint: signNote(text, n.signers), forWitnesses: signNote(text, n.allSigners)}
+	return request{
+		tree: stored{tree, store}, published: uint64(published), settled: settled,
+		text: text, checkpoint: signNote(text, n.signers), forWitnesses: signNote(text, n.allSigners),
+	}
 }
 
 func signNote(text string, signers []note.Signer) []byte {

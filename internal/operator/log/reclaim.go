@@ -269,7 +269,7 @@ func (l *leadership) refound(ctx context.Context, lost loss, state []byte) (err 
 	if m.tree, err = l.store.Append(lost.after, lost.entries); err != nil {
 		return err
 	}
-	vouched, refusals := l.notary.apart().tryAll(ctx, l.notary.sign(l.store, m.tree, m.cosigned))
+	vouched, refusals := l.notary.apart().tryAll(ctx, l.notary.sign(l.store, m.tree, m.cosigned, m.settler(l.store)))
 	if !vouched.agree(l.notary.isQuorum) {
 		why, elsewhere := errors.New("no quorum cosigns them"), deadBranch{}
 		for _, refusal := range refusals {

@@ -257,7 +257,7 @@ func TestAnEntryThatIsCosignedAfterARestoreIsKept(t *testing.T) {
 		ok(t, err)
 		defer n.client.CloseIdleConnections()
 		c.acked = append(c.acked, []byte("committed while cut off"))
-		_, refusals := n.tryAll(simhost.Context(t), n.sign(loneStore(t.TempDir()), merkle.Tree{}.With(c.acked), 0))
+		_, refusals := n.tryAll(simhost.Context(t), n.sign(loneStore(t.TempDir()), merkle.Tree{}.With(c.acked), 0, unsettled))
 		if len(refusals) > 0 {
 			t.Fatal(refusals)
 		}
@@ -300,7 +300,7 @@ func parcelsOf(t *testing.T, signers []note.Signer, words string) (parcels [][]b
 	store := loneStore(t.TempDir())
 	tree, err := store.Append(merkle.Tree{}, bytes.Fields([]byte(words)))
 	ok(t, err)
-	req := (&notary{origin: testOrigin, signers: signers, allSigners: signers}).sign(store, tree, 0)
+	req := (&notary{origin: testOrigin, signers: signers, allSigners: signers}).sign(store, tree, 0, unsettled)
 	for index := range parcel.Count(uint64(tree.Size())) {
 		data, err := req.parcel(simhost.Context(t), index, index*tiles.Width)
 		ok(t, err)
@@ -360,7 +360,7 @@ func TestAParcelProvesItsBundleAtEverySize(t *testing.T) {
 		tree, err = store.Append(tree, [][]byte{fmt.Append(nil, size)})
 		ok(t, err)
 		for index := range parcel.Count(size + 1) {
-			data, err := n.sign(store, tree, 0).parcel(simhost.Context(t), index, index*tiles.Width)
+			data, err := n.sign(store, tree, 0, unsettled).parcel(simhost.Context(t), index, index*tiles.Width)
 			ok(t, err)
 			p, err := parcel.Parse(data)
 			ok(t, err)

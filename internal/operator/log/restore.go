@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,7 +74,7 @@ func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Reb
 		if err := sleep.For(ctx, time.Second); err != nil {
 			return err
 		}
-		vouched, err := n.vouchFor(ctx, store, restored.tree)
+		vouched, err := n.vouchFor(ctx, store, restored)
 		if err != nil {
 			return err
 		}
@@ -124,12 +125,22 @@ func isRefusedHandshake(err error) bool {
 }
 
 // vouchFor returns a tree's checkpoint cosigned afresh, if no witness has seen more.
-func (n *notary) vouchFor(ctx context.Context, store *merkle.Store, tree merkle.Tree) ([]byte, error) {
-	cosigned, refusals := n.tryAll(ctx, n.sign(store, tree, tree.Size()))
-	if len(refusals) > 0 {
-		return nil, fmt.Errorf("every witness must accept the archive's %d entries:\n%w", tree.Size(), errors.Join(refusals...))
+func (n *notary) vouchFor(ctx context.Context, store *merkle.Store, m machine) ([]byte, error) {
+	// A witness on a dead branch is shown the archive's checkpoint, and then the one that the others have just cosigned.
+	// Each round waits as long as its throttle asks.
+	const rounds = 3
+	for round := 1; ; round++ {
+		cosigned, refusals := n.tryAll(ctx, n.sign(store, m.tree, m.tree.Size(), m.settler(store)))
+		if len(refusals) == 0 {
+			return cosigned.note(), nil
+		}
+		if round == rounds || !slices.ContainsFunc(refusals, isStuck) || sleep.For(ctx, firstBackOff<<(round-1)) != nil {
+			return nil, fmt.Errorf("every witness must accept the archive's %d entries:\n%w", m.tree.Size(), errors.Join(refusals...))
+		}
+		if cosigned.agree(n.isQuorum) {
+			m.checkpoint, m.cosigned = cosigned.note(), m.tree.Size()
+		}
 	}
-	return cosigned.note(), nil
 }
 
 // eraOf returns the era of a restore that the witnesses vouched for in note. It is by their clocks, since a replica's may be wrong.

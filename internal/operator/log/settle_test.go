@@ -57,3 +57,49 @@ func TestARequestFromBeforeARestoreStrandsNoWitness(t *testing.T) {
 		})
 	}
 }
+
+// withDeadBranch returns a stopped log whose stored checkpoint a quorum has cosigned, while two witnesses were off with another branch.
+func withDeadBranch(t *testing.T) (c *cluster, archive string) {
+	var off atomic.Bool
+	c, _ = startWithKeepers(t, func(keeper int, next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if keeper < 2 && off.Load() {
+				refuse(w, r)
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	})
+	c.add(2)
+	c.stop(0, 1, 2)
+	c.cosignAside("lost", 0, 2)
+	off.Store(true)
+	c.start(0, 1, 2)
+	c.add(2)
+	archive = t.TempDir()
+	c.pull(archive)
+	c.stop(0, 1, 2)
+	off.Store(false)
+	return c, archive
+}
+
+func TestANewLeaderShowsWitnessesTheStoredQuorum(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		c, _ := withDeadBranch(t)
+		c.witnesses[6].set(refuse)
+		c.start(0, 1, 2)
+		c.add(1)
+		c.audit(0, 1, 2)
+	})
+}
+
+func TestARestoreShowsWitnessesTheStoredQuorum(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		c, archive := withDeadBranch(t)
+		c.wipe(0)
+		ok(t, c.restore(0, archive))
+		c.start(0, 1, 2)
+		c.add(1)
+		c.audit(0, 1, 2)
+	})
+}

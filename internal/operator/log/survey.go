@@ -48,6 +48,7 @@ type survey struct {
 	stances         []stance // by witness
 	// largest is the size of the largest checkpoint of the log's that any witness has shown.
 	largest *atomic.Uint64
+	settled settler
 }
 
 func (s survey) count(of ...stance) (n int) {
@@ -79,7 +80,7 @@ func (n *notary) clears(ctx context.Context, store *merkle.Store, m machine, rec
 		witness int
 		stance  stance
 	}
-	s, answers := survey{n, store, m.tree, published, make([]stance, len(n.witnesses)), new(atomic.Uint64)}, make(chan answer)
+	s, answers := survey{n, store, m.tree, published, make([]stance, len(n.witnesses)), new(atomic.Uint64), m.settler(store)}, make(chan answer)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -156,7 +157,7 @@ func (s survey) ask(ctx context.Context, w *witness) (stance, error) {
 		w.size = 0 // no proof leads from there, which may even be of another era
 	}
 	if s.published.Size() > 0 {
-		c, err := w.cosign(ctx, s.notary.sign(s.store, s.published, s.published.Size()))
+		c, err := w.cosign(ctx, s.notary.sign(s.store, s.published, s.published.Size(), s.settled))
 		if err == nil {
 			w.record(c, nil)
 			return level, nil

@@ -59,7 +59,7 @@ func (n *notary) try(ctx context.Context, store *merkle.Store, m machine) (cosig
 	asking, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	due := time.Now().Add(trialTime)
-	tried, _ := n.tryAllWith(asking, n.sign(store, m.tree, m.cosigned), func() { time.AfterFunc(max(time.Until(due), surveyStragglers), cancel) })
+	tried, _ := n.tryAllWith(asking, n.sign(store, m.tree, m.cosigned, m.settler(store)), func() { time.AfterFunc(max(time.Until(due), surveyStragglers), cancel) })
 	for _, c := range tried.sigs {
 		cosigners = append(cosigners, c.witness)
 	}

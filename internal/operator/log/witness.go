@@ -84,7 +84,6 @@ func (w *witness) serve(ctx context.Context, desk <-chan request, answers chan<-
 		w.record(c, err)
 		w.elsewhere.Store(errors.As(err, new(*seenMore)) || errors.As(err, new(*otherBranch)))
 		if err != nil {
-			w.showQuorum(ctx, req, err)
 			retry, wait = time.After(wait), min(2*wait, maxWitnessRetry)
 			continue
 		}
@@ -134,9 +133,18 @@ func (e *seenMore) Error() string {
 	return fmt.Sprintf("it claims to have seen %d entries or more", e.atLeast)
 }
 
-// cosign asks once, and again whenever the witness names another size to prove
-// from. One that has just restarted may name one for each of its peers.
+// cosign gets a request cosigned, and shows a witness that is stuck on another branch the way out.
 func (w *witness) cosign(ctx context.Context, req request) (cosignature, error) {
+	c, err := w.offer(ctx, req)
+	if isStuck(err) {
+		w.showQuorum(ctx, req)
+	}
+	return c, err
+}
+
+// offer asks once, and again whenever the witness names another size to prove
+// from. One that has just restarted may name one for each of its peers.
+func (w *witness) offer(ctx context.Context, req request) (cosignature, error) {
 	status, reply, err := w.ask(ctx, req)
 	for try := 0; try < maxConflicts && err == nil && status == http.StatusConflict; try++ {
 		size, parseErr := strconv.ParseUint(strings.TrimSuffix(string(reply), "\n"), 10, 63)
