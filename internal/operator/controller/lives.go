@@ -82,13 +82,9 @@ func (l *leader) hearReplica(m *manifest.Manifest, name string, report founding.
 		w.speakers = map[string]speaker{}
 	}
 	w.speakers[name] = speaker{report.Shard, report.Place, now}
-	life := lives.Of(m, report.Shard)
-	answer := w.shard(report.Shard).Hear(now, life, report)
-	// A voter that this leader does not hear may still make a quorum with the one that it would ask to seal.
-	if reach, miss := w.tally(report.Shard, now); reach > miss && life.Origin != lives.Ending {
-		answer.Seal = false
-	}
-	return answer, nil
+	heard := w.shard(report.Shard)
+	heard.HearGateways(w.tally(report.Shard, now))
+	return heard.Hear(now, lives.Of(m, report.Shard), report), nil
 }
 
 // knownShards returns those of shardsOf, and any others whose replicas report. A shard has a life before it is meant to get epochs.
@@ -152,14 +148,32 @@ func (l *leader) stepLives(m *manifest.Manifest) {
 		if next.Number != life.Number {
 			l.env.Log.Info("a ledger shard begins a life", "shard", shard, "life", next.Number, "origin", next.Origin, "first_epoch", next.First)
 		}
-		// If the key changed while the shard was away, its break needs no further key, and still costs phones their earlier tokens.
-		today, lostEarlier := dayOf(l.witnessed()), next.Origin == lives.Broken && next.First > life.First && next.First <= m.Token.Epoch
-		if lostEarlier && uses(homes.Epochs(m), shard) && record.BreaksOn(today) == 0 {
-			record.CountBreak(today)
+		if next.First > life.First && losesUncountedTokens(m, record, life) {
+			record.CountBreak(dayOf(l.witnessed()))
 		}
 		if next != life {
 			record.Put(next)
 		}
 	}
 	lives.Set(m, record)
+}
+
+// losesUncountedTokens reports whether a break that ends a life costs phones tokens for which nothing else adds quota. That is so if
+// the shard holds only an earlier key's: it is being retired, or the key changed while it was away.
+func losesUncountedTokens(m *manifest.Manifest, record lives.Record, life lives.Life) (uncounted bool) {
+	for _, e := range homes.Epochs(m) {
+		if e.Kind != manifest.Tokens || !life.Has(e.Number) || e.Homes.With(life.Shard) == nil {
+			continue
+		}
+		if e.Number == m.Token.Epoch {
+			return false // the key that answers this break counts it
+		}
+		// One count pays for all that a phone holds. Under a stand-in, phones have dropped the earlier keys' tokens.
+		counted := m.StandIn
+		for _, home := range e.Homes {
+			counted = counted || slices.ContainsFunc(home.Shards, func(shard uint16) bool { return record.Of(m, shard).First > e.Number })
+		}
+		uncounted = uncounted || !counted
+	}
+	return uncounted
 }

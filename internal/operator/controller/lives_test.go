@@ -178,6 +178,30 @@ func TestTwoShardsThatBreakInTurnCostOneKey(t *testing.T) {
 	})
 }
 
+func TestARetiringShardsBreakIsCountedThoughItCostsNoKey(t *testing.T) {
+	for earlier := range 2 {
+		withShards(t, 3, func(s ledgerStory) {
+			if earlier > 0 {
+				s.shards[1].stop(false)
+				s.run(5 * time.Second)
+			}
+			s.l.cfg.Controller.Shards = []uint16{1, 2}
+			s.run(61 * time.Minute)
+			if _, err := s.order(api.Rotation{Kind: api.TokenKey, From: s.m.Token.Epoch}); err != nil {
+				t.Fatal(err)
+			}
+			s.run(time.Hour)
+			inUse := uint32(3 + earlier)
+			s.want(inUse, inUse, earlier)
+			for range 2 { // the second break finds no token left to lose
+				s.shards[0].stop(false)
+				s.run(5 * time.Second)
+				s.want(inUse, inUse, earlier+1)
+			}
+		})
+	}
+}
+
 func TestStopsAndPausesOfTenSecondsCostNoKey(t *testing.T) {
 	withShards(t, 2, func(s ledgerStory) {
 		for _, planned := range []bool{false, true} {

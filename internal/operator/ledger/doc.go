@@ -75,21 +75,27 @@
 // its seal if it has one.
 //
 //   - If the controller hears a quorum of voters, it raises the life's last epoch to the one in use, and unlists the
-//     founders.
+//     founders once all their places vote.
 //   - If the controller hears a quorum of applicants whose seals agree, it founds a life that keeps the epochs, at
-//     once.
+//     once. It lists the other places as absentees, whose last seals go on counting until they vote again.
 //   - If the controller hears for 2 s too few voters, but a quorum with the applicants, it asks the voters to seal.
-//     Each does, and applies as a new run.
+//     Each does, and applies as a new run. An applicant that has announced a run withdraws it. The controller asks the
+//     same if most gateways miss the shard while an applicant has a seal, since some voter then takes no connections.
 //   - If the controller hears for 2 s a quorum of applicants, or at one moment all, with no hope of agreeing seals, it
 //     founds a life by a break, and puts the next token key in use.
 //   - If a replica that has not applied could complete the seals, the controller first waits until that one has been
-//     silent for 12 s, and no longer than that in all.
+//     silent for 12 s, and no longer than that in all. It waits five minutes if every applicant with a seal says that
+//     the replica may have stopped by plan.
 //
 // Each replica reports to every replica of the log, by POST /v1/control/replica. A report counts for 3 s. Extension 42
 // of the manifest has each shard's life. A new shard's first life is founded like a break, and loses nothing.
 //
-// A planned stop seals, and needs no log. A process that stops while it applies stores its founder's ID too. If the log
-// turns out to have named that ID, the next process presents that founder's seal, since it never voted.
+// A planned stop seals, and needs no log. The replica then tells its peers, by POST /v1/peer-stop with its run's ID(8).
+// A process takes a peer to have stopped by plan if it has said so since it last voted, or if the process has neither
+// heard it vote nor joined without it. A voter that hears of a later life seals too.
+//
+// A process that stops while it applies stores its founder's ID too. If the log turns out to have named that ID, the
+// next process presents that founder's seal, since it never voted.
 //
 // # Machines
 //

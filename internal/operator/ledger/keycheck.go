@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,8 +9,10 @@ import (
 	"maps"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/durable/summed"
+	"larchmere.example/blindlot/internal/server/economy"
 )
 
 // Under another digest key every spent token would look new. So a replica takes no other key than
@@ -52,7 +55,7 @@ func (k keyChecks) differs(other keyChecks, id uint16) bool {
 	return weHave && theyHave && ours != theirs
 }
 
-// readPins returns what pin last recorded in dir. If the record is missing, damaged or on a bad sector, the peers still have theirs.
+// readPins returns what recordPins last wrote in dir. If the record is missing, damaged or on a bad sector, the peers still have theirs.
 func readPins(dir string) (keyChecks, error) {
 	data, err := summed.Read(filepath.Join(dir, keysFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, summed.ErrDamaged) && !errors.Is(err, syscall.EIO) {
@@ -65,7 +68,7 @@ func readPins(dir string) (keyChecks, error) {
 	return last, nil
 }
 
-// pin gives the replica these keys, unless its spends were stored under others. It first records them for the next run.
+// pin gives the replica these keys, unless its spends were stored under others. It waits for no disk, since votes need its lock.
 func (s *store) pin(keys keyChecks) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -81,12 +84,30 @@ func (s *store) pin(keys keyChecks) error {
 		}
 		pinned[terms.DigestKey] = check // even if the config leaves the key out
 	}
-	if err := summed.Write(filepath.Join(s.dir, keysFile), []byte(pinned.String()), 0o600); err != nil {
-		return err
-	}
 	s.pinned = pinned
 	s.replica.HoldKeys(keys)
+	offer(s.repinned, struct{}{})
 	return nil
+}
+
+// recordPins keeps keysFile up to date until ctx ends. While it cannot, the log's check values and the peers' still bind the next run.
+func (s *store) recordPins(ctx context.Context) {
+	var retry <-chan time.Time
+	for ctx.Err() == nil || len(s.repinned) > 0 {
+		select {
+		case <-s.repinned:
+		case <-retry:
+		case <-ctx.Done():
+			continue
+		}
+		err := economy.Blocking(func() error { return summed.Write(filepath.Join(s.dir, keysFile), []byte(s.pins().String()), 0o600) })
+		if err != nil && retry == nil {
+			s.log.Error("cannot record the digest keys; the replica holds them in memory, and keeps trying", "error", err)
+		}
+		if retry = nil; err != nil {
+			retry = time.After(failurePause)
+		}
+	}
 }
 
 // pins returns the keys that the replica holds or has spends under.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -62,6 +63,29 @@ func (r *rig) unready(readiness func() error, why string) {
 	r.eventually("said "+why, func() bool {
 		err := readiness()
 		return err != nil && strings.Contains(err.Error(), why)
+	})
+}
+
+func TestANewKeyIsHeldThoughItCannotBeRecorded(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		keys := r.nextKey()
+		r.writeKey(keys, wrongKey)
+		r.giveShard(0, keys)
+		r.spend(first, 1)
+		record := func(i int) string { return filepath.Join(string(r.replicas[i].Config.DataDir), "digest-keys") }
+		for i := range r.replicas {
+			r.eventually("blocked the record", func() bool { return os.Remove(record(i)) == nil && os.Mkdir(record(i), 0o700) == nil })
+		}
+		r.writeKey(keys, rightKey)
+		r.gateway, _ = r.following(keys)
+		e := r.openUnderRightKey(0)
+		r.eventually("took a token under the new key", func() bool { return r.gateway.Spend(simhost.Context(t), e, newToken()) == nil })
+		r.must(os.Remove(record(0)))
+		r.eventually("recorded the key", func() bool {
+			recorded, _ := os.ReadFile(record(0))
+			return strings.Contains(string(recorded), strconv.FormatUint(uint64(ledger.KeyCheck(rightKey)), 10))
+		})
 	})
 }
 

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/operator/ledger/journal"
@@ -51,6 +53,25 @@ func TestAShardThatIsStoppedByPlanLosesNoToken(t *testing.T) {
 			r.restart(r.replicas...)
 			r.remembers(tokens)
 		}
+		if life := r.life(); life.Origin != lives.Sealed {
+			t.Errorf("the shard's life is %+v", life)
+		}
+	})
+}
+
+// B's notice of its stop is all that tells C to wait for it.
+func TestAShardWaitsForAStoppedReplicaThoughACrashedOneReturnsFirst(t *testing.T) {
+	simhost.Run(t, func(t *testing.T) {
+		r := start(t, 1)
+		a, b := r.replicas[0], r.replicas[1]
+		tokens := r.spend(first, 10)
+		r.wipe(a)
+		b.Stop()
+		time.Sleep(founding.Grace)
+		a.Start()
+		time.Sleep(2 * founding.Grace)
+		r.restart(b)
+		r.remembers(tokens)
 		if life := r.life(); life.Origin != lives.Sealed {
 			t.Errorf("the shard's life is %+v", life)
 		}

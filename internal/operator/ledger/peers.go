@@ -34,9 +34,9 @@ const replacementKey, numberKey, lifeKey = "replacement", "number", "life"
 
 func (s *server) servePeer(call *http.Request, body []byte, header http.Header) ([]byte, error) {
 	caller, query := mtls.Caller(call), call.URL.Query()
-	from := s.cfg.Shard.index(caller.Name)
-	if from < 0 || from == s.index {
-		return nil, problem.New(problem.Forbidden, "%s is not a peer of %s", caller.Name, s.cfg.Name)
+	from, err := s.placeOf(caller)
+	if err != nil {
+		return nil, err
 	}
 	var req core.Request
 	if err := req.Parse(body); err != nil {
@@ -68,6 +68,15 @@ func (s *server) servePeer(call *http.Request, body []byte, header http.Header) 
 	body = reply.Append(nil)
 	s.noteCopy(len(body))
 	return body, nil
+}
+
+// placeOf refuses a caller that is no other replica of this shard.
+func (s *server) placeOf(caller mtls.Peer) (int, error) {
+	place := s.cfg.Shard.index(caller.Name)
+	if place < 0 || place == s.index {
+		return 0, problem.New(problem.Forbidden, "%s is not a peer of %s", caller.Name, s.cfg.Name)
+	}
+	return place, nil
 }
 
 // checkShape refuses a caller whose config lists another number of replicas.

@@ -23,6 +23,7 @@ import (
 
 const (
 	peerPath = "/v1/peer"
+	stopPath = "/v1/peer-stop"
 	// StatusPath gives an operator the replica's Status, as JSON.
 	StatusPath = "/v1/status"
 	// linkName is the ALPN name of a spender's link.
@@ -134,7 +135,8 @@ func run(ctx context.Context, cfg Config, env serve.Env, manifests Manifests, al
 		})
 	}
 	for _, job := range []func(){
-		func() { s.store.commit(ctx) },
+		func() { s.store.commit(ctx); s.tellOfStop(ctx) },
+		func() { s.store.recordPins(ctx) },
 		func() { s.store.tidy(ctx) },
 		func() { s.store.scrub(ctx) },
 		func() { s.store.freeClosed(ctx) },
@@ -170,6 +172,7 @@ func (s *server) servesEpochs() error {
 func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.servePeer), mtls.Ledger))
+	mux.Handle("POST "+stopPath, mtls.Allow(exchange(runIDSize, s.serveStop), mtls.Ledger))
 	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
 	serveShards(mux, func() manifest.ShardMembers { return manifest.ShardMembers{s.cfg.Shard.ID: s.cfg.Shard.Members()} })
 	mux.Handle("GET "+removedPath, mtls.Allow(http.HandlerFunc(s.serveRemoved), mtls.Operator))

@@ -51,11 +51,13 @@ type store struct {
 	syncTime prometheus.Histogram
 	// wake tells commit that there may be something to write.
 	wake chan struct{}
+	// repinned tells recordPins the same.
+	repinned chan struct{}
 
 	mu      sync.Mutex
 	replica *core.Replica
 	synced  core.Ticket
-	// pinned is the content of keysFile. It is replaced, never changed.
+	// pinned is what keysFile should hold. It is replaced, never changed.
 	pinned keyChecks
 	// writing is when the commit under way began, or zero.
 	writing time.Time
@@ -99,7 +101,7 @@ func lockFolder(dir string) (*flock.Flock, error) {
 }
 
 func openStore(cfg Config, machine core.Machine, keys keyChecks, log *slog.Logger) (s *store, err error) {
-	s = &store{dir: string(cfg.DataDir), log: log, wake: make(chan struct{}, 1), advanced: make(chan struct{})}
+	s = &store{dir: string(cfg.DataDir), log: log, wake: make(chan struct{}, 1), repinned: make(chan struct{}, 1), advanced: make(chan struct{})}
 	if s.lock, err = lockFolder(string(cfg.DataDir)); err != nil {
 		return nil, err
 	}

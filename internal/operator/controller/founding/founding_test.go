@@ -49,14 +49,7 @@ func (p *play) run(d time.Duration) time.Duration {
 	return -1
 }
 
-func (p *play) founders() (named set) {
-	for place, run := range p.life.Founders {
-		if run.ID != 0 {
-			named |= 1 << place
-		}
-	}
-	return named
-}
+func (p *play) founders() set { return named(p.life.Founders) }
 
 func TestWhenALifeIsFoundedAndByWhom(t *testing.T) {
 	const never = -1
@@ -93,6 +86,18 @@ func TestWhenALifeIsFoundedAndByWhom(t *testing.T) {
 			p.send(1, Applying, nil)
 			p.send(2, Joining, nil)
 		}, Grace, lives.Broken, 0b011, 0},
+		"the third has stopped by plan, and stays away": {3, func(p *play) {
+			p.send(0, Applying, p.seal())
+			p.send(1, Applying, nil)
+			p.sending[0].Stopped, p.sending[2] = 0b100, nil
+		}, PlannedGrace, lives.Broken, 0b011, 0},
+		"one seal is from before the other replica's restart": {3, func(p *play) {
+			later := p.seal()
+			later.Vector[1].Number++
+			p.send(0, Applying, p.seal())
+			p.send(1, Applying, later)
+			p.send(2, Applying, nil)
+		}, 0, lives.Sealed, 0b011, 0},
 		"seals that disagree": {3, func(p *play) {
 			later := p.seal()
 			later.Vector[0].Number++
@@ -138,7 +143,7 @@ func TestWhenALifeIsFoundedAndByWhom(t *testing.T) {
 		if c.origin == lives.Broken || c.origin == lives.New {
 			first = 8
 		}
-		if after := p.run(time.Minute); after != c.after || p.life.Origin != c.origin || p.founders() != c.founders || p.asked != c.asked || p.life.First != first {
+		if after := p.run(2 * PlannedGrace); after != c.after || p.life.Origin != c.origin || p.founders() != c.founders || p.asked != c.asked || p.life.First != first {
 			t.Errorf("%s: after %v, with %03b asked to seal: %+v", name, after, p.asked, p.life)
 		}
 	}
@@ -191,7 +196,11 @@ func TestALifeGetsAnEpochOnlyWhileItVotes(t *testing.T) {
 	}
 	p.send(0, Voting, nil)
 	p.send(1, Voting, nil)
-	if p.run(0); p.life.Has(7) || !p.life.Has(8) || p.founders() != 0 {
+	if p.run(0); p.life.Has(7) || !p.life.Has(8) || p.founders() != 0b111 {
+		t.Fatalf("%+v", p.life)
+	}
+	p.send(2, Voting, nil)
+	if p.run(0); p.founders() != 0 {
 		t.Fatalf("%+v", p.life)
 	}
 }

@@ -17,6 +17,9 @@ const (
 	// Grace is how long a break waits for a replica that could complete a quorum of seals. It outlasts a stop of 10 s,
 	// with the time since the last report, the second in which a replica ends, and its start.
 	Grace = 12 * time.Second
+	// PlannedGrace takes its place for a replica that may have stopped by plan, and so has its seal on its disk. It outlasts
+	// a machine's reboot. It has an end because the shard takes no token meanwhile, and that machine may be gone for good.
+	PlannedGrace = 5 * time.Minute
 )
 
 // Header is in the replies by which a gateway, an issuer or a replica of the log shows the controller that it knows lives.
@@ -47,6 +50,12 @@ type Report struct {
 	Run lives.Run `json:"run"`
 	// Seal is an applicant's, if it holds all that the sealed run held.
 	Seal *Seal `json:"seal,omitempty"`
+	// Stopped has a bit for each place whose replica may have stopped by plan, as far as the applicant knows. It decides only how long a break waits.
+	Stopped uint8 `json:"stopped,omitempty"`
+	// Withdrawn has the IDs of this place's last few runs that never voted, and never will.
+	Withdrawn []uint64 `json:"withdrawn,omitempty"`
+	// Announced says that the applicant's present run has asked for grants, and may yet vote. It withdraws that run when it is asked to seal.
+	Announced bool `json:"announced,omitempty"`
 }
 
 // Valid reports whether a replica could have sent r.
@@ -59,10 +68,13 @@ func (r Report) Valid() bool {
 type Seal struct {
 	Life   uint32       `json:"life"`
 	Vector lives.Vector `json:"vector"`
+	// Before has, for each place, a run that is no lower than any other that the sealed run knew there, besides the one in Vector.
+	// It is not stored, so only the process that made the seal has it.
+	Before *lives.Vector `json:"before,omitempty"`
 }
 
 // An Answer is the controller's reply to a Report.
 type Answer struct {
-	// Seal asks the voter that sent the report to seal, and to apply.
+	// Seal asks the voter that sent the report to seal, and to apply. It asks an applicant to withdraw the run that it has announced.
 	Seal bool `json:"seal,omitempty"`
 }

@@ -115,6 +115,9 @@ func (r *Replica) Receive(from int, reply *Reply) Progress {
 		return Rest
 	}
 	p.grants, p.said = reply.Grants, reply.Vector
+	if reply.Grants && reply.Run != r.stoppedRuns[from] {
+		r.mayHaveStopped &^= 1 << from
+	}
 	if progress, more := r.absorb(from, reply); more {
 		p.asked = req
 		return progress
@@ -178,7 +181,9 @@ func (r *Replica) hear(from int, reply *Reply) bool {
 		r.beginRun() // which will take a higher number
 	}
 	if r.phase == voting {
-		r.vector = highest(r.vector, reply.Vector)
+		for i, run := range reply.Vector {
+			r.raise(i, run)
+		}
 	}
 	return true
 }
@@ -221,6 +226,7 @@ func (r *Replica) join() {
 			vector, p.next = highest(vector, p.grant), Copy
 		}
 	}
+	r.mayHaveStopped &= copied // with this run, those bear a crash without the others' seals
 	r.beginVoting(vector)
 	r.markStart()
 }

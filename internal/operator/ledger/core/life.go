@@ -35,6 +35,7 @@ func (r *Replica) enter(life uint32) {
 		return
 	}
 	if r.phase <= voting {
+		r.seal() // which counts in the new life too, until this replica has joined it
 		r.beginRun()
 	}
 	r.state.Life, r.announced, r.dirty = life, false, true
@@ -60,25 +61,59 @@ func (r *Replica) heedFounders(life lives.Life) {
 }
 
 func (r *Replica) beginVoting(vector lives.Vector) {
-	r.phase, r.vector = voting, vector
+	r.phase, r.vector, r.before = voting, vector, vector
 	r.state.Seal, r.state.Damaged, r.dirty = nil, false, true
 }
 
 // seal ends a voting run for good, and keeps its last word. The caller then gives the process another phase.
 func (r *Replica) seal() {
 	if r.phase == voting {
-		r.state.Seal, r.dirty = &founding.Seal{Life: r.state.Life, Vector: r.vector}, true
+		r.state.Seal, r.dirty = &founding.Seal{Life: r.state.Life, Vector: r.vector, Before: new(r.before)}, true
 	}
+}
+
+// raise puts a run in a voter's vector, if it is higher than the one there.
+func (r *Replica) raise(place int, run lives.Run) {
+	if r.vector[place].Compare(run) < 0 {
+		r.before[place], r.vector[place] = r.vector[place], run
+	}
+}
+
+// isAnnounced reports whether the present run has asked for grants, and does not vote yet. Its peers' seals then name it, and not this disk's.
+func (r *Replica) isAnnounced() bool { return r.phase == starting && r.own().Number > 0 }
+
+// withdrawAnnounced keeps the word that such a run never voted. The caller then ends the run.
+func (r *Replica) withdrawAnnounced() {
+	if r.isAnnounced() {
+		r.withdraw(r.Run())
+	}
+}
+
+func (r *Replica) withdraw(id RunID) {
+	copy(r.state.Withdrawn[1:], r.state.Withdrawn[:])
+	r.state.Withdrawn[0], r.dirty = id, true
 }
 
 // Stop ends the process's last run. Once the caller has committed what is pending, the disk has its seal.
 func (r *Replica) Stop() {
 	r.seal()
+	r.withdrawAnnounced()
 	if r.applied {
-		copy(r.state.Withdrawn[1:], r.state.Withdrawn[:])
-		r.state.Withdrawn[0], r.applied, r.dirty = r.applicant, false, true
+		r.withdraw(r.applicant)
+		r.applied = false
 	}
 	r.phase = max(r.phase, stopped)
+}
+
+// LeavesSeal reports whether the process has stopped, and has a seal on its disk. The caller then tells its peers.
+func (r *Replica) LeavesSeal() bool {
+	return r.phase == stopped && r.state.Seal != nil && !r.Pending() && !r.Rewriting()
+}
+
+// HearStop takes in that a peer's run has stopped by plan, and has left a seal.
+func (r *Replica) HearStop(from int, run RunID) {
+	r.mayHaveStopped |= 1 << from
+	r.stoppedRuns[from] = run
 }
 
 // displace ends the process, since another has its place.
@@ -116,6 +151,12 @@ func (r *Replica) Report() (founding.Report, bool) {
 		report.Life, report.Run.Number, report.Run.ID = r.state.Life, r.own().Number, r.own().ID
 	case founding.Applying:
 		report.Run.ID, report.Seal, r.applied = uint64(r.applicant), r.state.Seal, true
+		report.Stopped, report.Announced = uint8(r.mayHaveStopped), r.isAnnounced()
+		for _, id := range r.state.Withdrawn {
+			if id != 0 {
+				report.Withdrawn = append(report.Withdrawn, uint64(id))
+			}
+		}
 	case founding.Joining:
 	}
 	return report, true
@@ -125,6 +166,8 @@ func (r *Replica) Report() (founding.Report, bool) {
 func (r *Replica) Obey(report founding.Report, answer founding.Answer) {
 	if answer.Seal && r.phase == voting && report.Run.ID == r.own().ID {
 		r.seal()
+		r.beginRun()
+	} else if answer.Seal && report.Announced && r.isAnnounced() {
 		r.beginRun()
 	}
 }

@@ -47,11 +47,17 @@ type Replica struct {
 	phase phase
 	// vector has this run in its own place. While the run votes, outside life 0, no place of it ever goes down.
 	vector lives.Vector
+	// before has what each place of a voter's vector was before it last rose, or as the run began to vote.
+	before lives.Vector
 	// runCount counts the runs of this process.
 	runCount uint32
 	peers    [MaxReplicas]peer
 	// announced says that this process has announced a run in its present life.
 	announced bool
+	// mayHaveStopped has the peers whose silence may be a planned stop: those that have said so since they last voted, and those
+	// that this process has neither heard vote nor joined without. stoppedRuns has the runs that said so, whose replies may come late.
+	mayHaveStopped placeSet
+	stoppedRuns    Runs
 
 	// logged is the shard's life in the latest manifest, or nil before the first. confirmed is set by Confirm.
 	logged    *lives.Life
@@ -71,6 +77,7 @@ type Replica struct {
 func New(config Config) *Replica {
 	r := &Replica{config: config, sets: map[Epoch]*digestset.Set{}, claims: map[Epoch]*claimSet{}, loggedKeys: map[uint16]uint64{}}
 	r.state.Shape, r.applicant = config.Shape, RunID(r.random())
+	r.mayHaveStopped = 1<<config.Shape.Replicas() - 1
 	r.beginRun()
 	return r
 }
@@ -92,6 +99,7 @@ func (r *Replica) Start(s State, head Position) {
 
 // beginRun gives the process a new run, which has asked and granted nothing.
 func (r *Replica) beginRun() {
+	r.withdrawAnnounced()
 	r.phase, r.vector, r.peers = starting, lives.Vector{}, [MaxReplicas]peer{}
 	r.vector[r.config.Index].ID = r.random()
 	r.runCount++

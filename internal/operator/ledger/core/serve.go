@@ -105,6 +105,7 @@ func (r *Replica) grant(from int, req Request, reply *Reply) {
 		if run.Generation, run.Number = req.Machine.Generation, req.Number; run.Compare(r.vector[from]) < 0 {
 			return
 		}
+		r.raise(from, run)
 	} else if run != r.vector[from] {
 		p.asked = Request{} // a grant on its way from the run that has ended would put that run back
 	}

@@ -165,9 +165,10 @@ type State struct {
 	Damaged bool
 	// Copied says, for each peer, that this journal has every digest of an open epoch before that position in the peer's.
 	Copied [MaxReplicas]Position
-	// Seal is the last word of an earlier run, all of whose digests this journal has. It is replaced, never changed.
+	// Seal is the last word of an earlier run, all of whose digests this journal has. It is replaced, never changed. Its Before is not stored.
 	Seal *founding.Seal
-	// Withdrawn has the IDs under which the last few processes applied to be founders, and then stopped by plan without having used them.
+	// Withdrawn has the IDs of the last few runs that never voted, and never will: those under which a process applied to be a founder
+	// before it stopped by plan, and those that were announced and given up.
 	Withdrawn [4]RunID
 }
 

@@ -12,7 +12,7 @@
 //	header    "blindlot ledger\n" ‖ version(1) ‖ shard(2) ‖ replica(1) ‖ writer(8) ‖ first segment needed(8)
 //	          ‖ the previous segment's writer(8) and length(4)
 //	commit    mark(8) ‖ the state's form(1): 5, or 0 for none ‖ [state] ‖ batches
-//	state     facts ‖ damaged(1) ‖ 3 × position copied ‖ 4 × unused founder's ID(8) ‖ has seal(1) ‖ [life(4) ‖ vector]
+//	state     facts ‖ damaged(1) ‖ 3 × position copied ‖ 4 × withdrawn run's ID(8) ‖ has seal(1) ‖ [life(4) ‖ vector]
 //
 // A segment's first frame has the header and a state. The oldest segments go once all their epochs are closed.
 // internal/operator/ledger/journal/testdata has a sample of each form.

@@ -22,6 +22,10 @@ type place struct {
 	cutFromLog bool
 	// wrong says, in life 0, that the disk has lost something which the replica has yet to copy and write.
 	wrong bool
+	// crashed says that a schedule's one crash was here, and joining that a run has asked for grants. Both last until the place votes.
+	crashed, joining bool
+	// joinCutShort says that some replica has stopped, or a life has been founded, since that run asked.
+	joinCutShort bool
 }
 
 // A process is the server around one core.Replica, as package ledger has it.
@@ -120,6 +124,7 @@ func (p *process) react() {
 	if state, run := p.replica.Doing(), p.replica.Run(); state != p.state || run != p.run {
 		p.tell("%s is %s in life %d, with runs %.2x", p, state, p.replica.Life(), short(p.replica.Runs()))
 		if p.state, p.run = state, run; state == founding.Voting {
+			p.crashed, p.joining, p.joinCutShort = false, false, false
 			p.after(p.upTo(pick(p.world, ms, second)), func() { p.replayAll(p) })
 		}
 		p.report()
@@ -190,7 +195,19 @@ func (p *process) stop() {
 	for p.replica.Stop(); p.replica.Pending() && p.write(p.replica.Take()); {
 	}
 	p.tell("%s stops", p)
+	p.cutJoinsShort()
+	for _, q := range p.processes {
+		if run := p.replica.Run(); p.replica.LeavesSeal() && q.place != p.place && q.side == p.side && p.cut>>q.index&1 == 0 {
+			p.send(q.doing(func() { q.replica.HearStop(p.index, run) }))
+		}
+	}
 	p.kill()
+}
+
+func (w *world) cutJoinsShort() {
+	for _, at := range w.places {
+		at.joinCutShort = at.joining
+	}
 }
 
 func (p *process) kill() {
@@ -216,6 +233,7 @@ func (p *process) ask(peer int) {
 		return
 	}
 	turn, req := p.asking[peer], p.replica.Ask(peer)
+	p.joining = p.joining || req.Step == core.Announce
 	next := func(pause time.Duration) {
 		p.after(pause, p.doing(func() {
 			if p.asking[peer] == turn {

@@ -30,6 +30,7 @@ func TestSchedules(t *testing.T) {
 	}{
 		{"wild", (*world).wild, func(s stats) bool { return min(s.clones, s.sealed, s.breaks, s.rewrites, s.claims) == 0 }},
 		{"mild", (*world).mild, func(s stats) bool { return s.sealed == 0 }},
+		{"planned", (*world).planned, func(s stats) bool { return s.sealed == 0 }},
 		{"upgrade", (*world).upgrade, func(s stats) bool { return s.upgrades == 0 }},
 	} {
 		for shape, size := range []string{core.Three: "three", core.Five: "five"} {

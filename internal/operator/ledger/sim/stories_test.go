@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
-// stories are meetings of faults that are too rare for chance. Each accepts a token twice if one rule is removed.
+// stories are meetings of faults that are too rare for chance. Each accepts a token twice, or none, if one rule is removed.
 var stories = []struct {
 	name  string
 	shape core.Shape
@@ -17,6 +18,13 @@ var stories = []struct {
 	{"half-written", core.Three, (*world).halfWritten},
 	{"survivors", core.Three, (*world).survivors},
 	{"late-founder", core.Three, (*world).lateFounder},
+	{"crash-in-a-join", core.Three, (*world).crashInAJoin},
+	{"hidden-run", core.Three, (*world).hiddenRun},
+	{"old-absentee", core.Three, (*world).oldAbsentee},
+	{"dead-and-crashed-of-three", core.Three, (*world).deadAndCrashed},
+	{"dead-and-crashed-of-five", core.Five, (*world).deadAndCrashed},
+	{"unreachable-of-three", core.Three, (*world).unreachableVoter},
+	{"unreachable-of-five", core.Five, (*world).unreachableVoter},
 }
 
 // cast starts a shard, and returns its voters by place. They poll each other no more.
@@ -106,6 +114,7 @@ func (w *world) halfWritten() {
 	a.write(a.replica.Take())
 	a.kill()
 	a, b = w.start(a.place, a.own), w.start(b.place, b.own)
+	w.within(founding.PlannedGrace, a.replica.Voting) // the controller waits for C's seal
 	w.replay(token, w.awaitVote(a), w.awaitVote(b))
 }
 

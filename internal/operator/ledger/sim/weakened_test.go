@@ -19,7 +19,10 @@ const (
 	lost      = "lost tokens"
 )
 
-const rule = "../controller/founding/founding.go"
+const (
+	rule  = "../controller/founding/founding.go"
+	seals = "../controller/founding/seals.go"
+)
 
 type edit struct{ file, old, new string }
 
@@ -32,7 +35,9 @@ var weakenings = []struct {
 	{"yeses need not agree", "wild", twice, []edit{{"core/vote.go", "t.Shape.agreeing(yeses, &t.runs) != 0", "yeses.size() >= t.Shape.Quorum()"}}},
 	{"two yeses of five accept", "wild/five", twice, []edit{{"core/vote.go", "t.Shape.agreeing(yeses,", "Three.agreeing(yeses,"}}},
 	{"any announcement displaces a run", "wild", twice, []edit{{"core/serve.go", "run.Compare(r.vector[from]) < 0", "false"}, {"core/join.go", "rival.Compare(own) <= 0", "true"}}},
-	{"a vector can go down", "wild", twice, []edit{{"core/join.go", "a[i].Compare(b[i]) < 0", "b[i].ID != 0"}}},
+	{"a vector can go down", "wild", twice, []edit{
+		{"core/join.go", "a[i].Compare(b[i]) < 0", "b[i].ID != 0"}, {"core/life.go", "r.vector[place].Compare(run) < 0", "run.ID != 0"},
+	}},
 
 	// A run joins only through voters.
 	{"a start copies one peer fewer", "wild", twice, []edit{{"core/join.go", "	if quorum == 0 {\n", "	if quorum == 0 && copied.size() != r.config.Shape.Quorum()-1 {\n"}}},
@@ -57,8 +62,10 @@ var weakenings = []struct {
 	{"a seal does not end its run", "mild", stuck, []edit{{"core/life.go", "r.seal()\n		r.beginRun()", "r.seal()"}}},
 	{"any journal counts as a seal", "wild", twice, []edit{{"core/join.go", "	r.markStart()\n", "	r.markStart()\n	r.seal()\n"}}},
 	{"a seal is stored before the journal is whole again", "half-written", twice, []edit{{"core/cache.go", "r.dirty && r.rewrite == nil", "r.dirty"}}},
-	{"seals need not agree", "wild", twice, []edit{{rule, "some.has(j) && (", "false && some.has(j) && ("}}},
-	{"a seal of an earlier life counts", "wild", twice, []edit{{rule, "a.Seal.Life != life || ", ""}}},
+	{"seals need not agree", "wild", twice, []edit{{seals, "order > 0 || order", "order"}}},
+	{"a withdrawn run hides the runs before it", "hidden-run", twice, []edit{{seals, "known = before[b]", "known = lives.Run{}"}}},
+	{"any seal of an absentee counts", "old-absentee", twice, []edit{{seals, " && r.Seal.Vector[r.Place].Compare(last.Run) >= 0", ""}}},
+	{"a seal of an earlier life counts", "wild", twice, []edit{{seals, "if r.Seal.Life == life.Number {", "if true {"}}},
 	{"a founding by seals also names other applicants", "wild", twice, []edit{{rule, "lives.Sealed, sealed)", "lives.Sealed, c.applicants)"}}},
 	{"founders act on an entry that is not cosigned", "wild", twice, []edit{{"sim/log_test.go", "e := p.log.public()", "e := p.log.latest()"}}},
 
@@ -79,8 +86,14 @@ var weakenings = []struct {
 	{"a planned stop leaves no seal", "mild", lost, []edit{{"core/life.go", "func (r *Replica) Stop() {\n	r.seal()", "func (r *Replica) Stop() {"}}},
 	{"a founder that stops early leaves no seal", "mild", lost, []edit{{"core/life.go", "	if r.applied {", "	if false {"}}},
 	{"a run announces itself to a lone voter", "mild", lost, []edit{{"core/join.go", "(p.copied || !r.mayAnnounce())", "p.copied"}}},
-	{"a break waits for no seal", "mild", lost, []edit{{rule, "sealed.size()+s.maySeal(now, c) < s.quorum()", "true"}}},
-	{"the controller asks for no seal", "mild", stuck, []edit{{"core/life.go", "if answer.Seal && ", "if false && "}}},
+	{"a break waits for no seal", "mild", lost, []edit{{rule, "(sealed|s.maySeal(now, life, c, sealed)).size() < s.quorum()", "true"}}},
+	{"a break waits for no replica that stopped by plan", "planned", lost, []edit{{rule, "may |= s.awaited(life, sealed)", ""}}},
+	{"seals agree only if their vectors are equal", "planned/five", lost, []edit{{seals, "order < 0 && life.TrustsDisks()", "order < 0"}}},
+	{"an absentee's seal does not count", "planned", lost, []edit{{seals, "last.Listed() && (sealedLast", "false && (sealedLast"}}},
+	{"a voter that hears of a new life leaves no seal", "planned", lost, []edit{{"core/life.go", "r.seal() // which counts", "// which counts"}}},
+	{"an announced run is never withdrawn", "crash-in-a-join", lost, []edit{{"core/life.go", "r.withdraw(r.Run())", ""}}},
+	{"a voter that takes no connections is not asked to seal", "unreachable", stuck, []edit{{rule, "if s.miss > s.reach && ", "if false && "}}},
+	{"the controller asks for no seal", "mild", stuck, []edit{{"core/life.go", "if answer.Seal && r.phase", "if false && r.phase"}}},
 	{"replicas of life 0 apply though their disks are sound", "upgrade", lost, []edit{{"core/life.go", " || r.waitsInLifeZero()", ""}}},
 }
 

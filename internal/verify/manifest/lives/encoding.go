@@ -36,7 +36,7 @@ func Read(m *manifest.Manifest) (r Record, _ error) {
 		ok = readLife(&listed, &life) && (r.Lives == nil || r.Lives[len(r.Lives)-1].Shard < life.Shard)
 		r.Lives = append(r.Lives, life)
 	}
-	if r.Required = required == 1; !ok {
+	if r.Required = required == 1; !ok || !s.Empty() && !r.readAbsentees(&s) {
 		return Record{}, errors.New("the manifest's record of the ledger's lives is malformed")
 	}
 	return r, nil
@@ -64,7 +64,55 @@ func Set(m *manifest.Manifest, r Record) {
 		b.AddUint32(e.Day)
 		b.AddUint8(e.Count)
 	})
+	r.addAbsentees(&b)
 	m.SetExtension(extension, b.BytesOrPanic())
+}
+
+// addAbsentees writes the list only if it has entries. A controller of v0.7 drops it, after which no earlier seal counts.
+func (r Record) addAbsentees(b *cryptobyte.Builder) {
+	var list cryptobyte.Builder
+	for _, life := range r.Lives {
+		for place, a := range life.Absentees {
+			if !a.Listed() {
+				continue
+			}
+			var awaited uint8
+			if a.Awaited {
+				awaited = 1
+			}
+			list.AddUint16(life.Shard)
+			list.AddUint8(uint8(place)) //nolint:gosec // It is below MaxPlaces.
+			list.AddUint8(awaited)
+			list.AddUint32(a.Life)
+			list.AddUint16(a.Run.Generation)
+			list.AddUint32(a.Run.Number)
+			list.AddUint64(a.Run.ID)
+		}
+	}
+	if entries := list.BytesOrPanic(); len(entries) > 0 {
+		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(entries) })
+	}
+}
+
+func (r Record) readAbsentees(s *cryptobyte.String) bool {
+	var list cryptobyte.String
+	if !s.ReadUint16LengthPrefixed(&list) {
+		return false
+	}
+	for !list.Empty() {
+		var shard uint16
+		var place, awaited uint8
+		var a Absentee
+		ok := list.ReadUint16(&shard) && list.ReadUint8(&place) && place < MaxPlaces && list.ReadUint8(&awaited) && awaited <= 1 &&
+			list.ReadUint32(&a.Life) && list.ReadUint16(&a.Run.Generation) && list.ReadUint32(&a.Run.Number) && list.ReadUint64(&a.Run.ID)
+		i, listed := r.find(shard)
+		if !ok || !listed || !a.Listed() {
+			return false
+		}
+		a.Awaited = awaited == 1
+		r.Lives[i].Absentees[place] = a
+	}
+	return true
 }
 
 func addLife(b *cryptobyte.Builder, l Life) {

@@ -65,9 +65,24 @@ type Life struct {
 	Origin Origin
 	// First and Last bound the token epochs that the life's runs may vote in. First is Last+1 while it has none.
 	First, Last uint32
-	// Founders are the only runs that may vote without copying their peers. They are unlisted once the shard votes.
+	// Founders are the only runs that may vote without copying their peers. They are unlisted once all their places vote.
 	Founders Vector
+	// Absentees has the places that were no founders of a Sealed life. Each is unlisted once it votes.
+	Absentees [MaxPlaces]Absentee
 }
+
+// An Absentee is a place that has had no run since an earlier life, with no break between. Until it has one,
+// the seal of its last run counts toward a quorum of seals as if it were of the present life.
+type Absentee struct {
+	// Run is the highest run that the seals which ended Life knew in the place. No later one can have voted.
+	Life uint32
+	Run  Run
+	// Awaited says that its replica was not known to have crashed, so that a break waits for it.
+	Awaited bool
+}
+
+// Listed reports whether the place is an absentee.
+func (a Absentee) Listed() bool { return a.Run.ID != 0 }
 
 // TrustsDisks reports whether this is life 0 of an upgrade.
 func (l Life) TrustsDisks() bool { return l.Origin <= Ending }

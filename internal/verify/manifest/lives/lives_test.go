@@ -27,6 +27,24 @@ func TestTheFirstFormatIsReadAndWritten(t *testing.T) {
 	}
 }
 
+// The hex is never made again.
+func TestAbsenteesFollowTheFirstFormat(t *testing.T) {
+	const first = "01" + "00000000" + "0010" + "0003" + "00000004" + "04" + "00000001" + "00000007" + "00" + "00"
+	const absentees = "0016" + "0003" + "02" + "01" + "00000002" + "0001" + "00000005" + "00000000000000ff"
+	want := Record{Required: true, Lives: []Life{{Shard: 3, Number: 4, Origin: Sealed, First: 1, Last: 7}}}
+	want.Lives[0].Absentees[2] = Absentee{Life: 2, Run: Run{Generation: 1, Number: 5, ID: 255}, Awaited: true}
+	var m manifest.Manifest
+	if Set(&m, want); hex.EncodeToString(m.Extension(extension)) != first+absentees || !reflect.DeepEqual(In(&m), want) {
+		t.Fatalf("%x reads as %+v", m.Extension(extension), In(&m))
+	}
+	for whole, n := m.Extension(extension), len(first)/2+1; n < len(whole); n++ {
+		m.SetExtension(extension, whole[:n])
+		if _, err := Read(&m); err == nil {
+			t.Errorf("%d bytes are read", n)
+		}
+	}
+}
+
 func TestAShardThatIsNotListed(t *testing.T) {
 	m := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 7}}
 	if life := Of(m, 1); !life.TrustsDisks() || !life.Has(6) || !life.Has(7) || life.Has(8) {

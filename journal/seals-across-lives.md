@@ -1,0 +1,53 @@
+# Keeping a shard's tokens through planned stops and one crash
+
+## The problem
+
+A shard should break only if a quorum has lost its memory. Three scripts lost all 40 of their tokens with at most one crash.
+The simulation had missed that, since its lossless schedules ended every fault within 10 s and let a crash happen only while all voted.
+A new kind, `planned`, stops and starts replicas in any order, for longer than the grace, beside slow witnesses and a restored log, and crashes one of them once.
+
+## Which seals count
+
+| Option | Result |
+|---|---|
+| Seals agree unless one names a later run than another's (chosen) | The proof never used equality. Ballots need it only because they carry IDs with no order |
+| Name all three replicas as founders, by sealing the last voter first | It cures one script. With the third replica stopped by plan there is nobody to name, and one crash after the founding still breaks the shard |
+| Count a place that has had no run in a life as an empty seal | Unsafe, by reasoning. A and C accept a token, A and B found a life, and A crashes. B's seal and C's emptiness then pass for a quorum, and neither holds the token |
+| Count any seal of the life before | Unsafe: C returns on a disk from before the run in which it accepted that token. The model accepts twice within 11,913 schedules, and the story `old-absentee` shows it |
+| Log each absent place's last run, and count only that run's seal (chosen) | A founding by seals then only renames runs, and every place stands for what it did before |
+| Store a founder's ID before it applies, so that it outlasts a crash | Unsafe: the disk may be from just before that founder voted |
+
+The simulation then found two more ways, within 2,100 schedules. A founder that stopped before it read its name was listed as an absentee under that name, and its seal no longer matched, so applicants now report their withdrawn IDs.
+And the founders were unlisted once a quorum voted, which could be before the last had read its name.
+
+## A crash during a peer's join
+
+A restarts, and B grants its new run. C crashes before it does. B's seal now names a later run than A's, though that run never voted. That broke 26 of the first 2,015 schedules of three.
+
+| Option | Result |
+|---|---|
+| A says that the run never voted, and B's word on that place is ignored | Unsafe: A may be on an old disk, and B's entry then hid a run that accepted a token with C. The model accepts twice within 2,621 schedules, and so does the story `hidden-run` |
+| A joins with its own seal and one grant, without the log | Unsafe, by reasoning: two clones could each join through another peer |
+| A withdraws the run when the controller asks, and B also gives the run that it knew before (chosen) | Safe in the model. If A withdrew by itself, one slow reply would restart every long copy |
+| Store that earlier run with the seal | Not built. It needs a form of the journal that v0.7 cannot open, after every planned stop |
+
+So a join that is cut short by a further stop, beside a crash, still breaks a shard: 33 of 4,000 schedules of three, and 1 of 4,000 of five. Those schedules put many steps within 30 ms of each other, so real fleets meet it far less.
+
+## How long a break waits
+
+| Option | Result |
+|---|---|
+| Always five minutes | Every true break beside a dead replica would stop its shard for that long |
+| The stopping replica tells the controller | A new leader forgets it, and a fleet that stops as a whole has no log to tell |
+| It tells its peers, and one that starts assumes a planned stop until it knows better (chosen) | A replica either ran when its peer stopped, or starts after. It needs no log and no new stored form |
+| Wait for ever | A machine that was shut down for good would stop a shard whose quorum runs. Tokens can be issued again |
+
+The cost: a replica that restarts, and has yet to vote, cannot know that a silent peer had crashed. If that meets a further crash, the break comes after five minutes, and not 12 s.
+
+## Checked
+
+| Search | Size | Accepted twice |
+|---|---|---|
+| The model, every state: three replicas with a founding; the same from life 0 | 6.4 and 3.2 million states | None |
+| The model, seeded: three and five replicas, ten starts, up to four foundings, tokens and slots | 2 million schedules | None |
+| The model, with each of 21 rules removed | At most 186,000 schedules | Every time |
