@@ -55,7 +55,7 @@ func (q *quota) bequeath(dir string) error {
 		b.Day = b.Earlier.Day
 	}
 	for number, book := range q.books {
-		if len(book.Plain)+len(book.Holdings)+len(book.Kept) > 0 {
+		if len(book.Plain)+len(book.Holdings)+len(book.Kept)+len(book.Vouchers)+len(book.Copies) > 0 {
 			b.Books[number], b.Day = book, max(b.Day, number)
 		}
 		for _, h := range book.Holdings {
@@ -104,23 +104,28 @@ func (b *bequest) parseFirstVersion(data []byte) bool {
 }
 
 // claimInherited takes over the last run's books. If the ledger does not answer before ctx ends, a later request tries again.
-func (q *quota) claimInherited(ctx context.Context, today manifest.LedgerEpoch) {
+func (q *quota) claimInherited(ctx context.Context, today, yesterday manifest.LedgerEpoch) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for tried := (*bequest)(nil); q.inherited != nil && q.inherited != tried && q.inherited.Day <= today.Number; {
 		tried = q.inherited
 		if tried.claiming == nil {
 			tried.claiming = make(chan struct{})
-			go q.claimBequest(context.WithoutCancel(ctx), today, tried)
+			epoch := today
+			if tried.Day < today.Number {
+				epoch = yesterday // what an account left of that day pays for its reserve
+			}
+			go q.claimBequest(context.WithoutCancel(ctx), epoch, tried)
 		}
 		q.awaitUnlocked(ctx, tried.claiming)
 	}
 }
 
-func (q *quota) claimBequest(ctx context.Context, today manifest.LedgerEpoch, b *bequest) {
+// claimBequest claims b only in the epoch of its own day, so that every copy of it meets the same claim.
+func (q *quota) claimBequest(ctx context.Context, epoch manifest.LedgerEpoch, b *bequest) {
 	var answer error = problem.TokenExpired
-	if b.Day == today.Number {
-		answer = q.ledger.Claim(ctx, today, sha256.Sum256(append([]byte("blindlot quota bequest v1\n"), b.Name[:]...)), b.Owners)
+	if b.Day == epoch.Number {
+		answer = q.ledger.Claim(ctx, epoch, sha256.Sum256(append([]byte("blindlot quota bequest v1\n"), b.Name[:]...)), b.Owners)
 	}
 	q.file.Lock()
 	defer q.file.Unlock()

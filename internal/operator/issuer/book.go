@@ -24,6 +24,10 @@ type book struct {
 	Holdings map[shortID]*holding
 	// Kept has what other issuers have signed, by their names, for the accounts that this one was told of.
 	Kept map[string]map[shortID]uint32
+	// Vouchers has this issuer's own, and Copies other issuers', by their names. unsent has the accounts whose own no peer has yet.
+	Vouchers map[shortID]voucher
+	Copies   map[string]map[shortID]voucher
+	unsent   map[shortID]bool
 
 	// changed lists the accounts whose holdings have yet to come to rest. It is true for those that changed since the last look.
 	changed map[shortID]bool
@@ -74,7 +78,10 @@ type transfer struct {
 }
 
 func newBook() *book {
-	return &book{[]bookID{bookID(rand.Uint64() | 1)}, map[shortID]totals{}, map[shortID]*holding{}, map[string]map[shortID]uint32{}, map[shortID]bool{}}
+	return &book{
+		IDs: []bookID{bookID(rand.Uint64() | 1)}, Plain: map[shortID]totals{}, Holdings: map[shortID]*holding{}, Kept: map[string]map[shortID]uint32{},
+		Vouchers: map[shortID]voucher{}, Copies: map[string]map[shortID]voucher{}, unsent: map[shortID]bool{}, changed: map[shortID]bool{},
+	}
 }
 
 // cameToRest returns the accounts whose holdings changed before the last call, and not since.
@@ -118,6 +125,19 @@ func (b *book) inherit(earlier *book, otherName string) {
 		for id, signed := range accounts {
 			b.keep(issuer, id, signed)
 		}
+	}
+	for issuer, accounts := range earlier.Copies {
+		for id, v := range accounts {
+			if b.Copies[issuer][id] == 0 { // any other is newer
+				b.keepCopy(issuer, id, v)
+			}
+		}
+	}
+	for id, v := range earlier.Vouchers {
+		h := b.open(id)
+		h.claimOwnVoucher()
+		h.close()
+		b.Vouchers[id], b.unsent[id] = v, true
 	}
 	add := func(id shortID, from *holding) {
 		h := b.open(id)
@@ -201,10 +221,10 @@ func (h *holding) version() (n int) {
 	return n
 }
 
-// mayHoldMore reports whether the holding has credit, or may yet get some from a claim or from a request that fails.
+// mayHoldMore reports whether the holding has credit, or may yet get some from a claim, a voucher or a request that fails.
 // own is what the caller itself has reserved.
 func (h *holding) mayHoldMore(daily uint64, own int) bool {
-	return h.credit(daily) > 0 || len(h.Claims) > 0 || h.reserved > own
+	return h.credit(daily) > 0 || len(h.Claims) > 0 || h.book.Vouchers[h.id] != 0 || h.reserved > own
 }
 
 func (h *holding) wake() {

@@ -60,7 +60,7 @@ const (
 	nothing finding = iota
 	// unsettled says that some issuer may yet get credit.
 	unsettled
-	// news says that credit has moved, or that some slot needs a recount.
+	// news says that credit has moved, or that some slot needs a recount, or some voucher a claim.
 	news
 	// unheard says that some peer has not answered.
 	unheard
@@ -85,26 +85,34 @@ func (s *server) borrow(ctx context.Context, t *tally, want, own int) finding {
 		}
 	})
 	limit, enough := time.After(creditWait), false
+	var copies []voucher
+	var peerMayLend bool
+replies:
 	for range list {
 		select {
 		case reply := <-replies:
+			copies, peerMayLend = append(copies, reply.Copies...), peerMayLend || reply.Unsettled
 			if !reply.heard {
 				found = unheard
 			} else if reply.Unsettled {
 				found = max(found, unsettled)
 			}
 		case <-limit:
-			return unheard
+			found = unheard
+			break replies
 		}
 		if q.with(t.number, t.day, func(h *holding) { enough = h.credit(t.daily) >= want }); enough {
 			return news
 		}
 	}
 	q.with(t.number, t.day, func(h *holding) {
-		if h.version() != version {
+		switch {
+		case h.version() != version:
 			found = max(found, news)
-		} else if h.mayHoldMore(t.daily, own) || q.inherited != nil {
+		case h.mayHoldMore(t.daily, own) || q.inherited != nil:
 			found = max(found, unsettled)
+		case !peerMayLend && h.claimCopies(t, append(copies, h.book.copies(h.id)...)):
+			found = news // they come last, so that their makers seldom meet a rival
 		}
 	})
 	return found
@@ -139,9 +147,27 @@ func (q *quota) report(query tallyQuery) (reply tallyReply) {
 	return reply
 }
 
+// redeem makes this issuer's own voucher credit again, if a peer's query needs it. It waits for the ledger only for part
+// of the time that the peer waits, which asks again if the claim is still open.
+func (q *quota) redeem(ctx context.Context, epoch manifest.LedgerEpoch, query tallyQuery) {
+	ctx, cancel := context.WithTimeout(ctx, creditWait/2)
+	defer cancel()
+	q.with(query.Number, query.Day, func(h *holding) {
+		daily := uint64(query.Daily)
+		if q.stopped || h.credit(daily) >= int(query.Want) {
+			return
+		}
+		if c := h.claimOwnVoucher(); c != nil {
+			for q.buy(ctx, epoch, query.Day, daily, h, []*claim{c}, new(search)); c.underWay && q.await(ctx, h); {
+			}
+		}
+	})
+}
+
 // lend sends a peer the credit that it asks for. If there is too little, it has the ledger decide
 // this issuer's open claims, which are in epoch, and tells the peer which slots may have no winner.
 func (q *quota) lend(ctx context.Context, epoch manifest.LedgerEpoch, query tallyQuery) (reply tallyReply) {
+	q.redeem(ctx, epoch, query)
 	q.with(query.Number, query.Day, func(h *holding) {
 		if reply.Unsettled = q.stopped; q.stopped || slices.Contains(h.book.IDs, query.Book) {
 			return
@@ -154,7 +180,7 @@ func (q *quota) lend(ctx context.Context, epoch manifest.LedgerEpoch, query tall
 			*h.total(h.book.IDs[0], query.Book) += uint32(n)
 		}
 		if n < want {
-			reply.Abandoned = maps.Clone(h.Abandoned)
+			reply.Abandoned, reply.Copies = maps.Clone(h.Abandoned), h.book.copies(h.id)
 			q.buy(ctx, epoch, query.Day, daily, h, h.claims(slotsFor(want-n)-h.claimsUnderWay(), isIdle), new(search))
 		}
 		reply.Transfers, reply.Unsettled = slices.Clone(h.Transfers), h.mayHoldMore(daily, 0) || q.inherited != nil

@@ -105,7 +105,7 @@ func TestCreditOutlastsPlannedStopsWhileTheLedgersRepliesAreLost(t *testing.T) {
 		must(0, q.bequeath(dir))
 		q = newQuota(l, slotSize)
 		q.inherit(dir)
-		q.claimInherited(t.Context(), someDay)
+		q.claimInherited(t.Context(), someDay, manifest.LedgerEpoch{})
 	}
 	l.slow = false
 	if got := drain(t, slots, q); got != slotSize-1 {

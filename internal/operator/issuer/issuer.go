@@ -102,6 +102,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 
 	quota := newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota))
 	quota.name = id.Self().Name
+	quota.allShardsVote = func() bool { _, stopped := spends.Shards(); return len(stopped) == 0 }
 	quota.inherit(string(c.DataDir))
 	spareFiles := quota.readSpares(string(c.DataDir))
 	defer func() {
@@ -124,6 +125,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	spends.ServeShards(private)
 	env.ServeReadiness(private)
 	private.Handle("POST "+tallyPath, mtls.Allow(http.HandlerFunc(s.serveTally), mtls.Issuer))
+	private.Handle("POST "+vouchersPath, mtls.Allow(http.HandlerFunc(s.serveVouchers), mtls.Issuer))
 	private.Handle("GET "+account.SetPath, mtls.Allow(http.HandlerFunc(accounts.ServeSet), mtls.Issuer))
 	env.Needs("account keys", accounts.Ready)
 	env.Needs("barred accounts", barred.Ready)
@@ -153,6 +155,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	g.Go(func() error { barred.Run(ctx); return nil })
 	g.Go(func() error { quota.keepSpares(ctx, spareFiles, env.Log); return nil })
 	g.Go(func() error { s.repeatQueries(ctx); return nil })
+	g.Go(func() error { s.sendVouchers(ctx); return nil })
 	g.Go(func() error { ring.Run(ctx); return nil })
 	g.Go(func() error { cert.Follow(ctx); return nil })
 	return g.Wait()

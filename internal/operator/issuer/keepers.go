@@ -73,18 +73,23 @@ func (c *contacts) toAsk(all []serve.Endpoint, day dayID) []serve.Endpoint {
 	}
 	all = slices.Clone(all)
 	slices.SortFunc(all, func(a, b serve.Endpoint) int { return cmp.Compare(ranks[a.Name], ranks[b.Name]) })
-	if i := slices.IndexFunc(all, func(peer serve.Endpoint) bool { return peer.Zone != all[0].Zone }); i > 1 {
-		second := all[i]
-		all = slices.Insert(slices.Delete(all, i, i+1), 1, second)
-	}
 	inTouch := 0
-	return slices.DeleteFunc(all, func(peer serve.Endpoint) bool {
+	return slices.DeleteFunc(secondInAnotherZone(all), func(peer serve.Endpoint) bool {
 		if !c.inTouch(peer.Name) {
 			return false
 		}
 		inTouch++
 		return inTouch > keepers
 	})
+}
+
+// secondInAnotherZone moves the first peer whose zone is not that of the very first to the second place.
+func secondInAnotherZone(peers []serve.Endpoint) []serve.Endpoint {
+	if i := slices.IndexFunc(peers, func(peer serve.Endpoint) bool { return peer.Zone != peers[0].Zone }); i > 1 {
+		second := peers[i]
+		peers = slices.Insert(slices.Delete(peers, i, i+1), 1, second)
+	}
+	return peers
 }
 
 // counts has what each issuer, by its name, has signed of one account's day. None is ever too high, so two sets merge by their larger counts.

@@ -68,6 +68,8 @@ type tallyReply struct {
 	// Transfers includes any credit that the query is given.
 	Transfers []transfer                   `json:"transfers,omitempty"`
 	Abandoned map[slotRound][]ledger.Owner `json:"abandoned,omitempty"`
+	// Copies are those that the sender holds of other issuers' vouchers, if it has too little credit.
+	Copies []voucher `json:"copies,omitempty"`
 	// Unsettled says that the sender has more credit, or may yet get some.
 	Unsettled bool `json:"unsettled,omitempty"`
 
@@ -199,7 +201,7 @@ func (s *server) answer(ctx context.Context, query tallyQuery) (tallyReply, erro
 	if err != nil {
 		return tallyReply{}, err
 	}
-	s.quota.claimInherited(ctx, today)
+	s.quota.claimInherited(ctx, today, yesterdayEpoch(m, today))
 	if query.Granted != nil && query.Daily > 0 {
 		s.quota.tallyOf(query.Number, tallyID{query.Day, query.Daily}).begin(query.Request)(query.Granted)
 		query.Request = requestID{} // this is no repeat

@@ -38,8 +38,9 @@ type tally struct {
 	number uint32
 	day    dayID
 	daily  uint64
-	// walk is under the quota's lock.
-	walk walk
+	// walk and tried are under the quota's lock. tried has the copies of vouchers that this issuer has claimed.
+	walk  walk
+	tried []voucher
 	// drained is when all issuers were last shown to hold nothing.
 	drained atomic.Pointer[time.Time]
 	// refunds counts the repeats that the ledger has shown, to bound the signing that an account gets for nothing.
@@ -61,6 +62,8 @@ type tallyID struct {
 
 type quota struct {
 	ledger spender
+	// allShardsVote says whether a voucher that is made now could be claimed. If it is nil, none is made.
+	allShardsVote func() bool
 	// name is the issuer's.
 	name string
 	// daily is the quota of an account that is in no class.
@@ -161,7 +164,9 @@ func (q *quota) take(ctx context.Context, epoch manifest.LedgerEpoch, t *tally, 
 	for patient := true; !q.stopped; patient = q.await(ctx, h) {
 		got := min(n-granted, h.credit(t.daily))
 		h.Totals.Net -= int32(got)
-		h.wanted, h.reserved, granted = h.wanted-got, h.reserved+got, granted+got
+		if h.wanted, h.reserved, granted = h.wanted-got, h.reserved+got, granted+got; granted < n {
+			h.claimOwnVoucher()
+		}
 		switch {
 		case granted == n:
 			return n, nil

@@ -43,7 +43,7 @@ var someDay = manifest.LedgerEpoch{Kind: manifest.Quota, Number: 20_000}
 
 // takeFor charges an account as an issuer with no peers does.
 func (q *quota) takeFor(ctx context.Context, day manifest.LedgerEpoch, a account.Account, n int) (int, error) {
-	q.claimInherited(ctx, day)
+	q.claimInherited(ctx, day, manifest.LedgerEpoch{})
 	got, err := q.take(ctx, day, q.tally(day.Number, a), n)
 	q.release(day.Number, a, got, totals{Signed: uint32(got)})
 	return got, err

@@ -238,7 +238,7 @@ func (s *server) sign(ctx context.Context, o order) ([]*token.Block, token.Balan
 	defer s.workers.release(wanted)
 	charging, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	s.quota.claimInherited(charging, o.today)
+	s.quota.claimInherited(charging, o.today, o.yesterday)
 	t := s.quota.today(o)
 	var id requestID
 	if o.counts {

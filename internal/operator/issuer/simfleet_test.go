@@ -33,6 +33,8 @@ type simFleet struct {
 	ledgers  ledger.ClientConfig
 
 	issuers, replicas []*simServer
+	// removed has the names of the issuers that their peers no longer list.
+	removed sync.Map
 }
 
 // A simServer can be stopped by plan and started again.
@@ -103,13 +105,18 @@ func (f *simFleet) makeReplica(s *simServer, log ledger.Log) {
 // makeIssuer joins the parts as Run does, but for the log, the keys and the public port.
 func (f *simFleet) makeIssuer(s *simServer) {
 	id, dir := f.party.Identity(mtls.Issuer, s.Name), f.t.TempDir()
-	others := slices.DeleteFunc(endpoints(f.issuers), func(e serve.Endpoint) bool { return e == s.Endpoint })
+	others := func() []serve.Endpoint {
+		return slices.DeleteFunc(endpoints(f.issuers), func(e serve.Endpoint) bool {
+			_, removed := f.removed.Load(e.Name)
+			return removed || e == s.Endpoint
+		})
+	}
 	s.run = func(ctx context.Context, env serve.Env) error {
-		spends, peers := must(ledger.NewClient(f.ledgers, id, env)), callIssuers(id, func() []serve.Endpoint { return others })
+		spends, peers := must(ledger.NewClient(f.ledgers, id, env)), callIssuers(id, others)
 		defer spends.Close()
 		defer peers.sessions.Close()
 		q := newQuota(spends, DefaultDailyQuota)
-		q.name = s.Name
+		q.name, q.allShardsVote = s.Name, func() bool { _, stopped := spends.Shards(); return len(stopped) == 0 }
 		q.inherit(dir)
 		files := q.readSpares(dir)
 		var keeping sync.WaitGroup
@@ -117,9 +124,13 @@ func (f *simFleet) makeIssuer(s *simServer) {
 		keeping.Go(func() { q.keepSpares(ctx, files, env.Log) })
 		issuer := newServer(env, f.fixture, f.accounts, q, peers)
 		keeping.Go(func() { issuer.repeatQueries(ctx) })
+		keeping.Go(func() { issuer.sendVouchers(ctx) })
+		private := http.NewServeMux()
+		private.HandleFunc(tallyPath, issuer.serveTally)
+		private.HandleFunc(vouchersPath, issuer.serveVouchers)
 		s.set(issuer)
 		defer s.set(nil)
-		must(0, issuer.listenToServers(ctx, s.Addr, id, http.HandlerFunc(issuer.serveTally)))
+		must(0, issuer.listenToServers(ctx, s.Addr, id, private))
 		return q.bequeath(dir)
 	}
 }

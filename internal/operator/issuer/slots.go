@@ -107,6 +107,8 @@ func (h *holding) decide(c *claim, answer error) {
 		h.addClaim(c.Round + nextRound)
 	case answer == nil && c.Round&spareSlot != 0:
 		h.Totals.Net += slotSize
+	case answer == nil && c.Round.isVoucher():
+		h.Totals.Net += int32(c.Round % slotSize)
 	case answer == nil:
 		h.Beyond = append(h.Beyond, uint64(c.Round%nextRound)*slotSize)
 	case !errors.Is(answer, problem.TokenSpent):

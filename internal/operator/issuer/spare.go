@@ -61,6 +61,7 @@ func (h *holding) setAside(number uint32) []byte {
 
 // sweep sets aside the holdings that have come to rest, and tells files of those whose entries must change. It returns the latest day.
 func (q *quota) sweep(files *spareFiles) (latest uint32) {
+	vouch := q.allShardsVote != nil && q.allShardsVote()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.stopped {
@@ -72,8 +73,14 @@ func (q *quota) sweep(files *spareFiles) (latest uint32) {
 			h := b.open(id)
 			if h.wanted > 0 || h.claimsUnderWay() > 0 {
 				b.changed[id] = true
-			} else if entry := h.setAside(number); !bytes.Equal(entry, h.stored) {
+				h.close()
+				continue
+			}
+			if entry := h.setAside(number); !bytes.Equal(entry, h.stored) {
 				h.stored, files.day(number).unstored[id] = entry, entry
+			}
+			if vouch {
+				h.makeVoucher()
 			}
 			h.close()
 		}

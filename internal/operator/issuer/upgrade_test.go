@@ -9,6 +9,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
 // In each, ada has had 1 token of a quota of 10. Only the second version knows of the rest of that slot.
@@ -31,7 +33,7 @@ func TestACreditFileWithCountsStaysReadable(t *testing.T) {
 	must(0, os.CopyFS(dir, os.DirFS("testdata/v2-keepers")))
 	q.name = "issuer-3"
 	q.inherit(dir)
-	q.claimInherited(t.Context(), someDay)
+	q.claimInherited(t.Context(), someDay, manifest.LedgerEpoch{})
 	if got := q.report(q.tally(someDay.Number, ada).query()); got.Charged != 0 || !maps.Equal(got.Counts, counts{"issuer-1": 1, "issuer-2": 5}) {
 		t.Errorf("got %+v", got)
 	}
