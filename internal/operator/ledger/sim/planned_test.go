@@ -86,6 +86,14 @@ func (w *world) deadAndCrashed() {
 	w.awaitService("a shard with a dead replica and a break", patience)
 }
 
+// spendUnreplayed has just these voters accept and write a token. The spenders do not replay it, which would spread it to the others.
+func (w *world) spendUnreplayed(voters ...*process) core.Spend {
+	token := w.spendAt(w.log.public().inUse, voters...)
+	w.accepted = slices.DeleteFunc(w.accepted, func(s core.Spend) bool { return s == token })
+	w.pass(second)
+	return token
+}
+
 // awaitGrant lets time pass until a voter has granted a starting run.
 func (w *world) awaitGrant(voter, to *process) {
 	for end := w.now + patience; w.now < end && voter.replica.Runs()[to.index] != to.replica.Run(); {
@@ -134,7 +142,7 @@ func (w *world) hiddenRun() {
 	a.stop()
 	old := a.own.afterPowerLoss()
 	a = w.awaitVote(w.start(a.place, a.own))
-	token := w.spendAt(w.log.public().inUse, a, c)
+	token := w.spendUnreplayed(a, c)
 	a.kill()
 	a = w.start(a.place, old)
 	w.awaitGrant(b, a)
@@ -149,7 +157,7 @@ func (w *world) oldAbsentee() {
 	c.stop()
 	old := c.own.afterPowerLoss()
 	c = w.awaitVote(w.start(c.place, c.own))
-	token := w.spendAt(w.log.public().inUse, a, c)
+	token := w.spendUnreplayed(a, c)
 	c.kill()
 	a.stop()
 	b.stop()
