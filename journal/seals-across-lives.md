@@ -20,6 +20,9 @@ A new kind, `planned`, stops and starts replicas in any order, for longer than t
 The simulation then found two more ways, within 2,100 schedules. A founder that stopped before it read its name was listed as an absentee under that name, and its seal no longer matched, so applicants now report their withdrawn IDs.
 And the founders were unlisted once a quorum voted, which could be before the last had read its name.
 
+A replica stores four withdrawn IDs, so two founders that restarted five times while the witnesses were down both forgot their names. A full list now keeps its oldest ID, which is the likeliest to be named.
+The controller cannot say which one it named, since it learns of its own entry only once that is cosigned.
+
 ## A crash during a peer's join
 
 A restarts, and B grants its new run. C crashes before it does. B's seal now names a later run than A's, though that run never voted. That broke 26 of the first 2,015 schedules of three.

@@ -241,7 +241,8 @@ func (s *store) lose(cause error) {
 
 // complete adds the digests to the reply that has granted a peer's Copy: from the journal if it can give them, or else from memory.
 func (s *store) complete(from int, req core.Request, reply *core.Reply) {
-	if s.trouble() == nil {
+	var reciting bool
+	if s.with(func(r *core.Replica) { reciting = r.IsReciting(from, req) }); !reciting && s.trouble() == nil {
 		held, err := s.journal.Complete(req, reply)
 		if held {
 			return

@@ -63,6 +63,7 @@ func (r *Replica) heedFounders(life lives.Life) {
 func (r *Replica) beginVoting(vector lives.Vector) {
 	r.phase, r.vector, r.before = voting, vector, vector
 	r.state.Seal, r.state.Damaged, r.dirty = nil, false, true
+	clear(r.state.Withdrawn[:])
 }
 
 // seal ends a voting run for good, and keeps its last word. The caller then gives the process another phase.
@@ -89,9 +90,14 @@ func (r *Replica) withdrawAnnounced() {
 	}
 }
 
+// withdraw stores a run's ID. A full list keeps its oldest, since an entry that waits for witnesses is likeliest to name the first applicant.
 func (r *Replica) withdraw(id RunID) {
-	copy(r.state.Withdrawn[1:], r.state.Withdrawn[:])
-	r.state.Withdrawn[0], r.dirty = id, true
+	ids := r.state.Withdrawn[:]
+	if ids[len(ids)-1] != 0 {
+		ids = ids[:len(ids)-1]
+	}
+	copy(ids[1:], ids)
+	ids[0], r.dirty = id, true
 }
 
 // Stop ends the process's last run. Once the caller has committed what is pending, the disk has its seal.

@@ -124,6 +124,12 @@ func (r *Replica) grant(from int, req Request, reply *Reply) {
 	p.promise.until = reply.Head
 }
 
+// IsReciting reports whether a Copy goes on with one from memory. The journal knows no such position, and would begin again.
+func (r *Replica) IsReciting(from int, req Request) bool {
+	promise := r.peers[from].promise
+	return promise.writer != 0 && req.From.Writer == promise.writer && req.Until == promise.until
+}
+
 // Recite completes the reply to a granted Copy from memory. That costs a copy of everything, so
 // only a run that was promised one gets it. A voter that merely trails this replica gets nothing.
 func (r *Replica) Recite(from int, req Request, reply *Reply) {

@@ -167,7 +167,7 @@ type State struct {
 	Copied [MaxReplicas]Position
 	// Seal is the last word of an earlier run, all of whose digests this journal has. It is replaced, never changed. Its Before is not stored.
 	Seal *founding.Seal
-	// Withdrawn has the IDs of the last few runs that never voted, and never will: those under which a process applied to be a founder
+	// Withdrawn has the IDs of a few runs since the last voter that never voted, and never will: those under which a process applied to be a founder
 	// before it stopped by plan, and those that were announced and given up.
 	Withdrawn [4]RunID
 }

@@ -86,6 +86,25 @@ func (w *world) deadAndCrashed() {
 	w.awaitService("a shard with a dead replica and a break", patience)
 }
 
+// A and B are named founders, and restart many times before the witnesses cosign that.
+func (w *world) restlessFounders() {
+	v := w.cast()
+	epoch := w.log.public().inUse
+	w.aloof, w.log.slowness = 0, 1000*time.Hour
+	for range 8 {
+		for _, p := range v[:2] {
+			w.with(p.place, (*process).stop)
+			w.revive(p.place)
+		}
+		w.pass(3 * second)
+	}
+	w.log.slowness = 200 * ms
+	w.cosign()
+	if w.pass(patience); w.breaks > 0 || !w.acceptsNew(epoch) {
+		w.fail("lost tokens: the shard broke %d times", w.breaks)
+	}
+}
+
 // spendUnreplayed has just these voters accept and write a token. The spenders do not replay it, which would spread it to the others.
 func (w *world) spendUnreplayed(voters ...*process) core.Spend {
 	token := w.spendAt(w.log.public().inUse, voters...)

@@ -292,7 +292,7 @@ func (p *process) serve(from int, sent core.Request, answer func([]byte)) {
 	p.once(ticket, func() {
 		// Other steps come between the two, as they do in the server.
 		p.after(p.upTo(2*ms), p.doing(func() {
-			if req.Step == core.Copy && reply.Granted && !p.complete(req, reply) {
+			if req.Step == core.Copy && reply.Granted && (p.replica.IsReciting(from, req) || !p.complete(req, reply)) {
 				p.replica.Recite(from, req, reply)
 			}
 			answer(reply.Append(nil))

@@ -18,6 +18,8 @@ var stories = []struct {
 	{"half-written", core.Three, (*world).halfWritten},
 	{"survivors", core.Three, (*world).survivors},
 	{"late-founder", core.Three, (*world).lateFounder},
+	{"restless-founders", core.Three, (*world).restlessFounders},
+	{"wavering-disk", core.Three, (*world).waveringDisk},
 	{"crash-in-a-join", core.Three, (*world).crashInAJoin},
 	{"hidden-run", core.Three, (*world).hiddenRun},
 	{"old-absentee", core.Three, (*world).oldAbsentee},
@@ -116,6 +118,25 @@ func (w *world) halfWritten() {
 	a, b = w.start(a.place, a.own), w.start(b.place, b.own)
 	w.within(founding.PlannedGrace, a.replica.Voting) // the controller waits for C's seal
 	w.replay(token, w.awaitVote(a), w.awaitVote(b))
+}
+
+// A's disk is slow every other moment, while B copies all that A holds.
+func (w *world) waveringDisk() {
+	w.chunk, w.segmentSize = 1, 2048
+	v := w.cast()
+	a, b := v[0], v[1]
+	for range 100 {
+		for range 100 {
+			w.spendAt(w.log.public().inUse, a, b)
+		}
+		w.pass(100 * ms)
+	}
+	w.pass(second)
+	w.every(20*ms, func() { a.slowUntil = pick(w, 0, w.now+2*second) })
+	b.kill()
+	if b = w.onEmptyDisk(b); !w.within(6*patience, b.replica.Voting) {
+		w.fail("stuck: %s does not vote", b)
+	}
 }
 
 // A quorum of the first life runs on, out of the log's reach, and meets a voter of the life that has replaced it.

@@ -91,6 +91,8 @@ var weakenings = []struct {
 	{"seals agree only if their vectors are equal", "planned/five", lost, []edit{{seals, "order < 0 && life.TrustsDisks()", "order < 0"}}},
 	{"an absentee's seal does not count", "planned", lost, []edit{{seals, "last.Listed() && (sealedLast", "false && (sealedLast"}}},
 	{"a voter that hears of a new life leaves no seal", "planned", lost, []edit{{"core/life.go", "r.seal() // which counts", "// which counts"}}},
+	{"a full list of withdrawn runs drops its oldest", "restless-founders", lost, []edit{{"core/life.go", "if ids[len(ids)-1] != 0 {", "if false {"}}},
+	{"a copy from memory goes back to the journal", "wavering-disk", stuck, []edit{{"core/serve.go", "return promise.writer != 0 && req.From", "return false && req.From"}}},
 	{"an announced run is never withdrawn", "crash-in-a-join", lost, []edit{{"core/life.go", "r.withdraw(r.Run())", ""}}},
 	{"a voter that takes no connections is not asked to seal", "unreachable", stuck, []edit{{rule, "if s.miss > s.reach && ", "if false && "}}},
 	{"the controller asks for no seal", "mild", stuck, []edit{{"core/life.go", "if answer.Seal && r.phase", "if false && r.phase"}}},
