@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/server/respond"
@@ -17,6 +18,8 @@ import (
 const (
 	vouchersPath = "/v1/vouchers"
 	copyHolders  = 2
+	// copyGap is the least time between two messages, in which a busy issuer's vouchers gather.
+	copyGap = 10 * time.Millisecond
 	// maxCopies bounds the vouchers in one message, and so the time for which either issuer holds its lock.
 	maxCopies = 1024
 )
@@ -66,13 +69,23 @@ func (q *quota) sent(list voucherList) {
 
 // sendVouchers gives peers copies of this issuer's new vouchers, until ctx ends.
 func (s *server) sendVouchers(ctx context.Context) {
-	for sleep.For(ctx, sweepEvery/2) == nil {
+	for pause := copyGap; sleep.For(ctx, pause) == nil; {
+		select {
+		case <-s.quota.madeVoucher:
+		case <-time.After(sweepEvery): // for those that were inherited, or that no peer took
+		case <-ctx.Done():
+		}
 		peers := holdersFor(s.quota.name, s.peers.list())
 		for list := s.quota.unsent(); len(list.Vouchers) > 0; list = s.quota.unsent() {
 			if peers = s.sendCopies(ctx, list, peers); len(peers) == 0 {
 				break
 			}
-			s.quota.sent(list)
+			if s.quota.sent(list); len(list.Vouchers) < maxCopies {
+				break
+			}
+		}
+		if pause = copyGap; len(peers) == 0 {
+			pause = sweepEvery
 		}
 	}
 }

@@ -183,6 +183,7 @@ func (q *quota) lend(ctx context.Context, epoch manifest.LedgerEpoch, query tall
 			reply.Abandoned, reply.Copies = maps.Clone(h.Abandoned), h.book.copies(h.id)
 			q.buy(ctx, epoch, query.Day, daily, h, h.claims(slotsFor(want-n)-h.claimsUnderWay(), isIdle), new(search))
 		}
+		q.makeVoucher(h)
 		reply.Transfers, reply.Unsettled = slices.Clone(h.Transfers), h.mayHoldMore(daily, 0) || q.inherited != nil
 	})
 	return reply

@@ -21,16 +21,19 @@
 // An issuer tries slots in a random order. No request names a slot, so a reinstall or a second phone cannot confuse the
 // count.
 //
-//   - If a request leaves part of a slot, the issuer keeps it as the account's credit.
+//   - If a request leaves part of a slot, the issuer keeps it as the account's credit. While every shard votes, it
+//     exchanges that at once for a voucher: a slot whose j is random, at least 2³⁰ and below 2³¹, and worth j mod 16
+//     tokens. It sends two peers a copy, by POST /v1/vouchers, and must itself win the voucher to use it.
 //   - If the ledger's reply is lost or late, the issuer repeats the claim under the same random owner. If it abandons
 //     the claim and nobody has won the slot, the slot is claimed in the next round.
 //   - If a request fails, and leaves 16 tokens of credit or more, the issuer exchanges each 16 for a spare slot, whose
 //     j is random and at least 2³¹, and lists it in spare-slots in its data folder. It must still win that slot, so a
 //     copy of the folder gives nothing twice.
 //   - If no slot is left, the issuer asks the other issuers of its region for their credit, by POST /v1/tally. They
-//     exchange running totals, so a lost or repeated message changes nothing.
+//     exchange running totals, so a lost or repeated message changes nothing. If none that answers has any, it claims
+//     the vouchers of which they hold copies, so a silent, crashed or removed issuer holds nothing back.
 //   - If the issuer stops by plan, it writes its credit to the file credit in its data folder. The next run takes that
-//     over only by claiming the file's random name.
+//     over only by claiming the file's random name, in the epoch of the file's own day.
 //
 // An issuer says 429 only with proof: the issuers' counts of signed tokens reach the quota, or no slot is left and
 // every issuer has said that it holds nothing. In doubt it says unavailable.

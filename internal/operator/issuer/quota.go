@@ -62,8 +62,9 @@ type tallyID struct {
 
 type quota struct {
 	ledger spender
-	// allShardsVote says whether a voucher that is made now could be claimed. If it is nil, none is made.
+	// allShardsVote says whether a voucher that is made now could be claimed. madeVoucher wakes the sender of their copies.
 	allShardsVote func() bool
+	madeVoucher   chan struct{}
 	// name is the issuer's.
 	name string
 	// daily is the quota of an account that is in no class.
@@ -84,7 +85,10 @@ type quota struct {
 }
 
 func newQuota(ledger spender, daily uint32) *quota {
-	return &quota{ledger: ledger, daily: daily, recent: map[tallyID]*tally{}, books: map[uint32]*book{}}
+	return &quota{
+		ledger: ledger, daily: daily, recent: map[tallyID]*tally{}, books: map[uint32]*book{},
+		allShardsVote: func() bool { return false }, madeVoucher: make(chan struct{}, 1),
+	}
 }
 
 func (q *quota) of(a account.Account) token.Quota { return token.Quota(cmp.Or(a.DailyQuota, q.daily)) }
@@ -254,6 +258,7 @@ func (q *quota) release(number uint32, a account.Account, taken int, outcome tot
 	q.with(number, dayOf(a.ID, number), func(h *holding) {
 		h.reserved = max(h.reserved-taken, 0) // the book may have ended meanwhile
 		h.Totals.add(outcome)
+		q.makeVoucher(h)
 		h.wake()
 	})
 }

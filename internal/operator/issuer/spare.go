@@ -61,7 +61,6 @@ func (h *holding) setAside(number uint32) []byte {
 
 // sweep sets aside the holdings that have come to rest, and tells files of those whose entries must change. It returns the latest day.
 func (q *quota) sweep(files *spareFiles) (latest uint32) {
-	vouch := q.allShardsVote != nil && q.allShardsVote()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.stopped {
@@ -79,9 +78,7 @@ func (q *quota) sweep(files *spareFiles) (latest uint32) {
 			if entry := h.setAside(number); !bytes.Equal(entry, h.stored) {
 				h.stored, files.day(number).unstored[id] = entry, entry
 			}
-			if vouch {
-				h.makeVoucher()
-			}
+			q.makeVoucher(h)
 			h.close()
 		}
 	}

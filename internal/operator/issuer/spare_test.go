@@ -227,7 +227,7 @@ func TestKnownIssueACrashCostsTheBatchOfARequestThatIsUnderWay(t *testing.T) {
 	})
 }
 
-// The rest of a slot is only in the issuer's memory until a planned stop.
+// With no peer to hold a voucher's copy, the rest of a slot is only in the issuer's memory until a planned stop.
 func TestKnownIssueACrashCostsAnAccountItsCredit(t *testing.T) {
 	known.Simulate(t, func(t *testing.T) {
 		l, dir := new(memoryLedger), t.TempDir()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/ledger"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -56,6 +57,19 @@ func TestAStoppedShardHoldsBackOnlyItsOwnSlots(t *testing.T) {
 	if l.stopped.Store(false); had+drain(t, slots, q) != daily {
 		t.Error("the stopped shard's slots did not all come back with it")
 	}
+}
+
+// No other shard can know whether the account's only slot has been won.
+func TestKnownIssueAStoppedShardHoldsBackAWholeSmallQuota(t *testing.T) {
+	l := new(twoShards)
+	l.stopped.Store(true)
+	q, starved := newQuota(l, 10), 0
+	for i := range 40 {
+		if got, _ := q.takeFor(t.Context(), someDay, nth(i), 1); got == 0 {
+			starved++
+		}
+	}
+	known.Issue(t, starved > 0, "%d of 40 accounts got no token beside one stopped shard of two", starved)
 }
 
 // splitLedger refuses every receipt, as the ledger refuses all claimants that split its votes.

@@ -21,14 +21,19 @@ func newVoucher(tokens int) voucher {
 
 func (r slotRound) isVoucher() bool { return r&(spareSlot|voucherSlot) == voucherSlot }
 
-// makeVoucher gives up a holding's credit, if that is less than a slot, for a voucher.
-func (h *holding) makeVoucher() {
+// makeVoucher gives up a holding's credit for a voucher, if that is less than a slot and no request is using it.
+// It makes none while a shard is stopped, on which it might lie. The caller holds the lock.
+func (q *quota) makeVoucher(h *holding) {
 	credit := h.credit(0)
-	if credit <= 0 || credit >= slotSize || h.book.Vouchers[h.id] != 0 {
+	if credit <= 0 || credit >= slotSize || h.wanted+h.reserved > 0 || h.book.Vouchers[h.id] != 0 || q.stopped || !q.allShardsVote() {
 		return
 	}
 	h.Totals.Net -= int32(credit)
 	h.book.Vouchers[h.id], h.book.unsent[h.id] = newVoucher(credit), true
+	select {
+	case q.madeVoucher <- struct{}{}:
+	default:
+	}
 }
 
 // claimOwnVoucher makes the issuer's own voucher for an account a claim to put to the ledger, and returns that, or nil if it has none.

@@ -21,7 +21,7 @@ func (f *simFleet) begun() (accounts []*simAccount) {
 		must(0, f.ask(a, f.issuers[0], 2))
 		accounts = append(accounts, a)
 	}
-	time.Sleep(4 * sweepEvery)
+	time.Sleep(5 * copyGap)
 	return accounts
 }
 
