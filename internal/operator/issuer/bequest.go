@@ -41,7 +41,14 @@ const (
 	// bequestFile is in the data folder: version(1) ‖ the bequest as a gob, summed.
 	bequestFile    = "credit"
 	bequestVersion = 2
+	// nameDraws is enough to find one voting shard among dozens.
+	nameDraws = 1000
 )
+
+// claimed returns the value that stands for the bequest in the ledger.
+func (b *bequest) claimed() [32]byte {
+	return sha256.Sum256(append([]byte("blindlot quota bequest v1\n"), b.Name[:]...))
+}
 
 // bequeath stores the books. The quota gives nothing afterwards.
 func (q *quota) bequeath(dir string) error {
@@ -67,7 +74,12 @@ func (q *quota) bequeath(dir string) error {
 	if b.Day == 0 {
 		return nil
 	}
-	_, _ = rand.Read(b.Name[:]) // it cannot fail
+	// A name on a stopped shard would hold back all the books, wherever their slots lie.
+	for range nameDraws {
+		if _, _ = rand.Read(b.Name[:]); q.shardVotes(b.Day, b.claimed()) { // Read cannot fail
+			break
+		}
+	}
 	data := bytes.NewBuffer([]byte{bequestVersion})
 	if err := gob.NewEncoder(data).Encode(b); err != nil {
 		return err
@@ -125,7 +137,7 @@ func (q *quota) claimInherited(ctx context.Context, today, yesterday manifest.Le
 func (q *quota) claimBequest(ctx context.Context, epoch manifest.LedgerEpoch, b *bequest) {
 	var answer error = problem.TokenExpired
 	if b.Day == epoch.Number {
-		answer = q.ledger.Claim(ctx, epoch, sha256.Sum256(append([]byte("blindlot quota bequest v1\n"), b.Name[:]...)), b.Owners)
+		answer = q.ledger.Claim(ctx, epoch, b.claimed(), b.Owners)
 	}
 	q.file.Lock()
 	defer q.file.Unlock()

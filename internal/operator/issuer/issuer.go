@@ -103,6 +103,8 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	quota := newQuota(spends, cmp.Or(c.DailyQuota, DefaultDailyQuota))
 	quota.name = id.Self().Name
 	quota.allShardsVote = func() bool { _, stopped := spends.Shards(); return len(stopped) == 0 }
+	source := logged{log, ring, spends}
+	quota.shardVotes = source.shardVotes
 	quota.inherit(string(c.DataDir))
 	spareFiles := quota.readSpares(string(c.DataDir))
 	defer func() {
@@ -113,7 +115,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	others := callIssuers(id, func() []serve.Endpoint { return inZones(ring.Peers(), *zones.Load()) })
 	defer others.sessions.Close()
 	accounts.AskPeers(others.client, others.list)
-	s := newServer(env, logged{log, ring, spends}, accounts, quota, others)
+	s := newServer(env, source, accounts, quota, others)
 	bulk := id.HTTPClient(mtls.Issuer) // so that a list of megabytes holds up no query for credit
 	defer bulk.CloseIdleConnections()
 	barred := bars.Open(string(c.DataDir), bulk, ring.Peers, env.Log)
@@ -173,6 +175,15 @@ func (l logged) latest() *manifest.Manifest {
 		return l.spends.Local(snapshot.Manifest())
 	}
 	return nil
+}
+
+func (l logged) shardVotes(day uint32, value [32]byte) bool {
+	m := l.latest()
+	if m == nil {
+		return false
+	}
+	epoch, open := m.LedgerEpoch(manifest.Quota, day)
+	return open && l.spends.ShardVotes(epoch, value)
 }
 
 func (l logged) witnessed() time.Time {

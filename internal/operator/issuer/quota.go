@@ -65,6 +65,8 @@ type quota struct {
 	// allShardsVote says whether a voucher that is made now could be claimed. madeVoucher wakes the sender of their copies.
 	allShardsVote func() bool
 	madeVoucher   chan struct{}
+	// shardVotes says whether a value could be claimed now in a day's epoch.
+	shardVotes func(number uint32, value [32]byte) bool
 	// name is the issuer's.
 	name string
 	// daily is the quota of an account that is in no class.
@@ -88,6 +90,7 @@ func newQuota(ledger spender, daily uint32) *quota {
 	return &quota{
 		ledger: ledger, daily: daily, recent: map[tallyID]*tally{}, books: map[uint32]*book{},
 		allShardsVote: func() bool { return false }, madeVoucher: make(chan struct{}, 1),
+		shardVotes: func(uint32, [32]byte) bool { return true },
 	}
 }
 

@@ -59,6 +59,24 @@ func TestAStoppedShardHoldsBackOnlyItsOwnSlots(t *testing.T) {
 	}
 }
 
+func TestRestartsBesideAStoppedShardHoldBackNoCredit(t *testing.T) {
+	l, dir := new(twoShards), t.TempDir()
+	q := newQuota(l, 40)
+	must(q.takeFor(t.Context(), someDay, ada, 20))
+	l.stopped.Store(true)
+	for left := 12; left > 0; left-- {
+		q.shardVotes = func(_ uint32, value [32]byte) bool { return value[0]%2 != 0 }
+		must(0, q.bequeath(dir))
+		q = newQuota(l, 40)
+		q.inherit(dir)
+		if q.claimInherited(t.Context(), someDay, manifest.LedgerEpoch{}); q.awaitsBequest() {
+			t.Fatalf("the books wait for the stopped shard, %d restarts before the last", left)
+		}
+	}
+	l.stopped.Store(false)
+	wantLeft(t, q, ada, 20)
+}
+
 // No other shard can know whether the account's only slot has been won.
 func TestKnownIssueAStoppedShardHoldsBackAWholeSmallQuota(t *testing.T) {
 	l := new(twoShards)

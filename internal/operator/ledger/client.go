@@ -266,6 +266,17 @@ func (c *Client) Shards() (voting, stopped []uint16) {
 	return voting, stopped
 }
 
+// ShardVotes reports whether the shard on which a value lies in an epoch has a quorum that votes.
+func (c *Client) ShardVotes(epoch manifest.LedgerEpoch, value [32]byte) bool {
+	key, err := c.keys.keys().of(epoch)
+	if err != nil || len(epoch.Shards) == 0 {
+		return false
+	}
+	id, _ := key.spend(epoch, value)
+	s, err := c.known.Load().shardOf(epoch, id)
+	return err == nil && s.quorum.Load()
+}
+
 // Spend spends the token whose signed content has the given hash. It returns nil
 // at most once for a hash in an epoch, across all clients. Otherwise the error is
 // problem.TokenSpent, problem.TokenExpired for an epoch that is closed, also by a break of its shard,
