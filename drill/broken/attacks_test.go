@@ -109,7 +109,7 @@ var attackScenes = []scene{
 			name: "any reader replaces the last", file: "internal/node/attach.go", sound: "if r.counter <= a.counter {", broken: "if false {",
 		}, {
 			name: "paying again runs the question again", shows: shows(breaks(check.RanTwice, "")),
-			file: "internal/phone/call/attempt.go", sound: "\tif c.seat.sealed == nil {", broken: "\tif true {",
+			file: "internal/phone/call/attempt.go", sound: "if !c.seat.sealed.serves(release) {", broken: "if true {",
 		}}},
 	},
 	{

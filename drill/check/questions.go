@@ -19,12 +19,12 @@ type question struct {
 }
 
 type attempt struct {
-	token       token
-	measurement unique.Handle[digest]
-	key         uint64
-	seat        uint32
-	started     bool
-	opened      uint8
+	token           token
+	measurement     unique.Handle[digest]
+	key             uint64
+	seat            uint32
+	started, unsent bool
+	opened          uint8
 }
 
 // A token is half of a token's digest, which is still too long to collide by chance.
@@ -78,7 +78,7 @@ func (c *checker) asked(q *record.Question) {
 		// After an earlier attempt at the same seat, it may have been that one's token that started the answer.
 		again := slices.ContainsFunc(q.Attempts[:i], func(b record.Attempt) bool { return b.Seat == a.Seat })
 		c.attempts = append(c.attempts, attempt{
-			token: tokenOf(a.Token), measurement: unique.Make(a.Measurement), key: a.Key, seat: a.Seat, started: a.Started && !again,
+			token: tokenOf(a.Token), measurement: unique.Make(a.Measurement), key: a.Key, seat: a.Seat, started: a.Started && !again, unsent: a.Unsent,
 		})
 	}
 }
@@ -156,7 +156,7 @@ func (c *checker) judgeQuestions() {
 		for _, a := range attempts {
 			u := uses[a.token]
 			// Bad requests are given used tokens on purpose.
-			if q.purpose == record.Ordinary {
+			if q.purpose == record.Ordinary && (!a.unsent || a.opened > 0) {
 				if u.sentBy != 0 && u.sentBy != id {
 					c.broke(MarkedDevices, "questions %d and %d were sent with the same token", u.sentBy, id)
 				}

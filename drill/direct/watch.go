@@ -29,7 +29,7 @@ func AttemptOf(s client.Seal, at time.Duration) record.Attempt {
 func EndAttempt(attempts []record.Attempt, o client.Outcome, cause string) (accepted bool) {
 	last := &attempts[len(attempts)-1]
 	last.Outcomes++
-	last.Started, last.Unspent, last.Error = o.Started, o.Unspent, cause
+	last.Started, last.Unspent, last.Unsent, last.Error = o.Started, o.Unspent, o.Unsent, cause
 	// After an earlier attempt at the same seat, it may have been that one's token that started the answer.
 	return o.Started && !slices.ContainsFunc(attempts[:len(attempts)-1], func(a record.Attempt) bool { return a.Seat == last.Seat })
 }

@@ -56,6 +56,10 @@ func (r *run) send(asked *call.Request) {
 		r.call.Abort(err)
 		return
 	}
+	if x.Gated() && !r.device.Pass(r.now(), asked) {
+		r.call.Ended(r.now(), asked, call.Held())
+		return
+	}
 	if x.Message != nil {
 		r.fleet.App.Sending(r.ctx, &out)
 	}

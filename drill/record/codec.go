@@ -174,7 +174,7 @@ func (r *Question) code(c *codec) {
 		a.Checkpoint.code(c)
 		c.digest(&a.Token)
 		number(c, &a.Outcomes)
-		c.flags(&a.Started, &a.Unspent)
+		c.flags(&a.Started, &a.Unspent, &a.Unsent)
 		text(c, &a.Error)
 	})
 }

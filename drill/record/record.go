@@ -191,6 +191,8 @@ type Attempt struct {
 	Started bool
 	// Unspent is set if the gateway said that it never tried to spend the token.
 	Unspent bool
+	// Unsent is set if no byte of the token left the phone, which may then give it to another question.
+	Unsent bool
 	Error   string // empty if the answer came whole
 }
 

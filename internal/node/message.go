@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/server/link"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
+	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/envelope/unpack"
 	"larchmere.example/blindlot/internal/wire/nodestate"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -136,6 +137,9 @@ func (m *message) begin(b *link.Batch, p []byte, last bool) (rest []byte, err er
 	case err == nil:
 		m.obey(b, chunks, work)
 	case paid && errors.Is(err, problem.NotHeld) && !n.formerHolds(resume.Handle):
+		if work := n.answers.StopTrimmed(resume, time.Now()); work != nil {
+			work.cancelled(b)
+		}
 		m.upload, err = n.newUpload(envelope.V2, token, p)
 	}
 	return p, err
@@ -166,6 +170,9 @@ func (m *message) start(b *link.Batch) error {
 	a := &answer{node: n, cancel: cancel, resumable: m.resume != nil, linger: u.linger, named: u.named}
 	a.awaitsPart = !u.part().IsZero()
 	a.head.Status, a.changed.L = http.StatusOK, &a.mu
+	if a.resumable {
+		a.addField(layout.Opened(u.key.ID())) // The phone may seal the same secret to the seat's next node too.
+	}
 
 	// A resume can find the answer as soon as the table has it, and waits here until it has begun.
 	a.mu.Lock()

@@ -115,7 +115,7 @@ func (a *Answer[W]) keep(sealed []byte, last bool, now time.Time) {
 func (a *Answer[W]) Unread() int {
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
-	if next := a.size + Promised/2; a.whole && next < maxKept && (next < Promised || a.table.extra.fits(Promised/2)) {
+	if next := a.size + Promised/2; a.whole && next < maxWhole && (next < Promised || a.table.extra.fits(Promised/2)) {
 		return 0
 	}
 	return a.unread

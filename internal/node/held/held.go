@@ -202,6 +202,19 @@ func (t *Table[W]) Start(r envelope.Resume, secret envelope.Secret, work W, now 
 	return a, work, nil
 }
 
+// StopTrimmed stops an answer that has lost its first chunks, if the paid message r is its phone's newest and asks for those.
+// The envelope can then start another. The caller stops the work that it returns, unless that is zero.
+func (t *Table[W]) StopTrimmed(r envelope.Resume, now time.Time) (work W) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	fromStart := r.Kind == envelope.KindRead && r.Offset == 0
+	if a := t.answers[r.Handle]; fromStart && a != nil && a.first > 0 && !a.stopped && r.Counter > a.counter && madeBy(&a.secret, r) {
+		work = a.work
+		a.stop(now)
+	}
+	return work
+}
+
 // Unnamed begins an answer of version 1. It has one reader, and keeps no chunk that was read.
 func (t *Table[W]) Unnamed(sealer *envelope.ResponseSealer) *Answer[W] {
 	return &Answer[W]{table: t, head: sealer.TakeHead(), sealer: sealer, account: account{home: &t.base, forgotten: true}}

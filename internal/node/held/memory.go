@@ -18,6 +18,8 @@ const (
 	// maxKept bounds the chunks that one answer keeps after they have been read. It is
 	// more than the windows of the hops to a phone hold together.
 	maxKept = 8 << 20
+	// maxWhole replaces it for an answer that is kept whole. It holds 7.5 MiB of content, which padding makes a quarter larger.
+	maxWhole = 21 << 19
 	// linkRate is the bytes a second at which a phone is taken to receive what the node has sent: 1 Mbit/s.
 	linkRate = 128 << 10
 	// maxFetching bounds how long after its end a phone can keep an answer by going on fetching it.
@@ -125,7 +127,7 @@ func (a *Answer[W]) trim() {
 func (a *Answer[W]) overKept() bool {
 	extra := &a.table.extra
 	switch {
-	case !a.named || a.size-a.unread > maxKept:
+	case !a.named || a.size-a.unread > maxKept && (!a.whole || a.first > 0 || a.size-a.unread > maxWhole):
 		return true
 	case a.inExtra == 0:
 		return false

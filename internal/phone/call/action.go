@@ -40,7 +40,10 @@ type KeepEvidence struct{ Conflict *view.Conflict }
 type ReviewEvidence struct{ Own treehead.Tree }
 
 // KeepAnswer asks to store a named answer's secret, before the envelope leaves, or with no secret to erase it. Report a failure with Abort.
-type KeepAnswer struct{ device.Answer }
+type KeepAnswer struct {
+	device.Answer
+	Seals
+}
 
 // Done ends the call, whose open requests the driver must abort. Err is nil if it has reached its goal, and otherwise an [*Error].
 type Done struct{ Err error }

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -47,7 +48,7 @@ func (c *Call) Response() (*framed.Response, []byte) {
 // Chunk reports a chunk in a request's reply. content, unless it is nil, is the next of a streamed answer for the app.
 // more says whether to report the chunks that came with this one.
 func (c *Call) Chunk(now Time, r *Request, chunk seal.Chunk) (content []byte, more bool) {
-	if !c.seat.sealed.Take(chunk) {
+	if !c.seat.sealed.Made(r.Message) || !c.seat.sealed.Take(chunk) {
 		c.machine.Heard(now.Steady, r.ID)
 		return nil, true
 	}
@@ -59,7 +60,13 @@ func (c *Call) Chunk(now Time, r *Request, chunk seal.Chunk) (content []byte, mo
 	}
 	c.lap(now, false)
 	hadHead := c.answer.decoder.HasHead()
-	content, failure := c.answer.take(chunk, &c.question)
+	content, failure := c.answer.take(chunk, &c.question, func(head framed.Fields) bool {
+		changed, known := c.seat.sealed.opened(head)
+		if changed && c.question.Named {
+			c.enqueue(c.seat.sealed.keep(c.seat.seating)) // with the receipt of that seal
+		}
+		return known
+	})
 	if c.answer.decoder.HasHead() {
 		c.noteKept(now, !hadHead)
 	}
@@ -91,12 +98,14 @@ func (c *Call) Full(now Time) {
 }
 
 // take adds a chunk to the answer, and returns the content for the app or the fault that it shows, if either.
-func (a *answer) take(chunk seal.Chunk, q *Question) (content []byte, _ *question.Fault) {
+// opened is given a new head, and reports whether that shows who has written the answer.
+func (a *answer) take(chunk seal.Chunk, q *Question, opened func(framed.Fields) bool) (content []byte, _ *question.Fault) {
 	a.ended = chunk.Last || chunk.Failure != nil
 	if chunk.Failure != nil {
 		return nil, new(nodeFault(chunk.Failure))
 	}
 	var err error
+	hadHead := a.decoder.HasHead()
 	a.content, err = a.decoder.Append(a.content, chunk.Content, chunk.Last)
 	if err != nil {
 		return nil, new(fault(question.Engine, Unavailable, fmt.Errorf("the node's response: %w", err)))
@@ -110,6 +119,8 @@ func (a *answer) take(chunk seal.Chunk, q *Question) (content []byte, _ *questio
 		return nil, new(nodeFault(problem.Parse(head.Status, a.content)))
 	case isProblem:
 		return nil, nil
+	case !hadHead && !opened(head.Header):
+		return nil, new(fault(question.Nameless, Unavailable, errors.New("the node did not say which envelope it had opened")))
 	case head.Status >= http.StatusMultipleChoices && !q.AnyStatus:
 		return nil, new(statusFault(head.Status))
 	case !q.Streamed && len(a.content) > MaxAnswer:

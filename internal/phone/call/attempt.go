@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
+	"larchmere.example/blindlot/internal/wire/timing"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -21,7 +22,7 @@ type tokenState uint8
 const (
 	noToken     tokenState = iota
 	tokenUnused            // it is out of the wallet, and must go back if the call ends
-	tokenSealed            // it may have left the device, so no other question may have it
+	tokenSealed            // it is in an envelope, so no other question may have it unless End finds that none has left
 )
 
 // A heldToken is the one that envelopes are bound to.
@@ -29,11 +30,15 @@ type heldToken struct {
 	device.Token
 	state tokenState
 	home  pool.Tag // of that token, or of the one that is awaited
+	*carriers
 }
+
+// carriers are the messages that carry one token.
+type carriers struct{ copies []*Request }
 
 // GotToken reports the token that TakeToken asked for.
 func (c *Call) GotToken(t device.Token) {
-	c.token = heldToken{Token: t, state: tokenUnused, home: wallet.HomeOf(t)}
+	c.token = heldToken{Token: t, state: tokenUnused, home: wallet.HomeOf(t), carriers: new(carriers)}
 	c.machine.GotToken()
 }
 
@@ -56,6 +61,9 @@ func (c *Call) UnusedTokens() []device.Token {
 
 // dropToken follows a change of the call's region, where its token is worth nothing.
 func (c *Call) dropToken(home pool.Tag) {
+	if c.token.state == tokenSealed {
+		c.sealedAway = append(c.sealedAway, c.token)
+	}
 	c.dropped, c.token = c.UnusedTokens(), heldToken{home: home}
 	c.machine.Rerouted()
 }
@@ -98,9 +106,7 @@ const (
 type attempt struct {
 	state attemptState
 	seal  Seal
-	// to is the recipient that it was sealed to, and view the stored form of the view at that time.
-	to   *view.Recipient
-	view []byte
+	token *carriers
 	// under is the view that the call's recipient was last verified under.
 	under *Snapshot
 	// unsettled counts its messages that may have spent the token: all but those that a gateway said did not.
@@ -108,25 +114,26 @@ type attempt struct {
 	fault     error // the latest
 }
 
-// seal verifies the recipient once more, and seals a new envelope to it unless the present one is to be sent again.
+// seal verifies the recipient once more, and seals a new envelope to it.
 func (c *Call) seal(now Time, action question.Seal) {
-	c.verifyRecipient(now, c.seat.recipient.Bundle(), func(now Time) {
-		switch {
-		case action.Again:
-			c.machine.Sealed()
-		case c.token.state == tokenUnused && !Listed(c.token.Token, c.device.manifest):
+	c.verifyRecipient(now, 0, c.seat.recipient.Bundle(), func(now Time) {
+		if c.token.state == tokenUnused && !Listed(c.token.Token, c.device.manifest) {
 			c.token.state = noToken
 			c.NoToken(now, question.Fault{Superseded: true})
-		default:
-			c.sealEnvelope(now.Wall, action)
+			return
 		}
+		c.sealEnvelope(now.Wall, action)
 	})
 }
 
 func (c *Call) sealEnvelope(at time.Time, action question.Seal) {
 	paying, _ := token.Parse(c.token.Bytes) // The wallet gives only tokens that it has parsed.
-	if c.seat.sealed == nil {
+	release := c.seat.recipient.Measurement()
+	if !c.seat.sealed.serves(release) {
 		c.newSecret()
+	}
+	if t := c.seat.turn; t != nil {
+		c.question.Request.Chat = t.secretFor(release)
 	}
 	var err error
 	c.enqueue(Compute(func() {
@@ -149,23 +156,26 @@ func (c *Call) sealEnvelope(at time.Time, action question.Seal) {
 
 		to, under := c.seat.recipient, c.attempt.under
 		tree := under.verified.Checkpoint()
-		c.attempt = attempt{state: attemptSealed, to: to, view: under.stored, under: under, seal: Seal{
+		c.attempt = attempt{state: attemptSealed, token: c.token.carriers, under: under, seal: Seal{
 			Attempt: c.machine.Attempts(), Seat: c.seat.seating.Seat, Measurement: to.Measurement(), KeyID: to.KeyID(),
 			Size: tree.Size, Root: tree.Root, LiveSeats: int(c.seat.seating.Live),
 			Token: c.token.Bytes, TokenDigest: paying.Digest(), At: at,
 		}}
 		c.notify(c.attempt.seal)
-		if secret, counter := c.seat.sealed.Secret(); c.question.Named {
-			c.enqueue(KeepAnswer{device.Answer{Secret: secret[:], Counter: counter}})
+		s, e := c.seat.sealed, c.seat.exposure
+		s.seals = append(s.seals, sealing{to.KeyID(), to, under.stored, at})
+		s.releases, e.releases = putLast(s.releases, release), putLast(e.releases, release)
+		if c.question.Named {
+			c.enqueue(s.keep(c.seat.seating))
 		}
 	}))
 }
 
 func (c *Call) newSecret() {
 	if e := c.question.Encapsulate; e != nil {
-		c.seat.sealed = seal.NewQuestionWith(c.seat.number(), e)
+		c.seat.sealed = &secret{Question: seal.NewQuestionWith(c.seat.number(), e)}
 	} else {
-		c.seat.sealed = seal.NewQuestion(c.seat.number())
+		c.seat.sealed = &secret{Question: seal.NewQuestion(c.seat.number())}
 	}
 }
 
@@ -187,20 +197,31 @@ func (c *Call) endAttempt(err error) {
 	if err == nil && !c.Whole() {
 		err = c.Reason()
 	}
-	c.notify(Outcome{Seal: a.seal, Started: a.state == attemptStarted, Unspent: a.unsettled == 0, Err: err})
+	c.notify(Outcome{Seal: a.seal, Started: a.state == attemptStarted, Unspent: a.unsettled == 0, Unsent: firstLeft(a.token.copies).IsZero(), Err: err})
 	a.state = noAttempt
 }
 
 // restart forgets an answer of which the app has seen nothing.
-func (c *Call) restart(action question.Restart) {
-	if action.NewSecret || c.seat.sealed == nil {
+func (c *Call) restart(now Time, action question.Restart) {
+	if c.device.gate(now, c.seat.exposure) == question.Revoked {
+		c.prepared.stopUpload()
+		c.question.Request.Part, c.question.Request.History, c.seat.exposure, action.NewSecret = nil, nil, new(exposure), true
+	}
+	// A killed app's envelope may still be on its way, so for a short while a recall keeps its secret.
+	recall := c.question.Recall
+	if action.NewSecret || c.seat.sealed == nil || recall != nil && !within(timing.SealAge, recall.Sealed, now) {
 		c.newSecret()
 	}
 	c.seat.sealed.Restart()
-	c.answer = newAnswer()
+	c.answer, c.question.Recall, c.seat.sealed.paying = newAnswer(), nil, nil
+	if recall != nil {
+		s := question.Seating{PartSize: len(c.prepared.span)}
+		c.continueChat(&s, func(Time) { c.machine.Divided(s.History, s.PartSize) })
+	}
 }
 
-// A Destination says where a question went, and what had been verified when it was last sealed.
+// A Destination says where a question went, and what had been verified when the envelope that its node opened was sealed.
+// Recipient is nil if an earlier call sealed that.
 type Destination struct {
 	Seating         draw.Seating
 	Draws, Attempts int
@@ -211,5 +232,6 @@ type Destination struct {
 
 // Destination is for a call whose answer has begun.
 func (c *Call) Destination() Destination {
-	return Destination{c.seat.seating, c.seat.draws, c.machine.Attempts(), c.attempt.to, c.attempt.view, c.attempt.seal.At}
+	s := c.seat.sealed.last()
+	return Destination{c.seat.seating, c.seat.draws, c.machine.Attempts(), s.to, s.view, s.at}
 }

@@ -72,12 +72,10 @@ type Question struct {
 	Streamed bool
 	// AnyStatus passes on a response that is not a success, as an HTTP client expects.
 	AnyStatus bool
-	// Named says that the answer outlives the call. Recall, if set, is an earlier call's at RecallSeat. After is a recall that is Lost.
-	Named      bool
-	Recall     *device.Answer
-	RecallSeat uint32
-	After      *Call
-	Trace      *Trace // is filled in, unless it is nil
+	// Named says that the answer outlives the call. Recall is set if an earlier call has asked for it.
+	Named  bool
+	Recall *Recall
+	Trace  *Trace // is filled in, unless it is nil
 	// Encapsulate is for a load generator, and otherwise nil. See seal.NewQuestionWith.
 	Encapsulate seal.Encapsulator
 }
@@ -112,15 +110,16 @@ type Call struct {
 	stage  *time.Duration
 	lapped time.Time
 
-	route    route
-	views    views
-	requests requests
-	seat     seat
-	prepared prepared
-	token    heldToken
-	dropped  []device.Token // unused, of regions that it has left
-	attempt  attempt
-	answer   answer
+	route      route
+	views      views
+	requests   requests
+	seat       seat
+	prepared   prepared
+	token      heldToken
+	dropped    []device.Token // unused, of regions that it has left
+	sealedAway []heldToken    // likewise, but in envelopes that may yet leave
+	attempt    attempt
+	answer     answer
 }
 
 // Begin returns a call that needs no seat: one whose goal is question.Refresh or question.Issue.
@@ -128,7 +127,7 @@ func (d *Device) Begin(now Time, driver Driver, spec question.Call) *Call {
 	spec.Jitter = func(d time.Duration) time.Duration { return rand.N(max(d, 0) + 1) }
 	return &Call{
 		device: d, driver: driver, goal: spec.Goal, machine: question.New(spec, now.Steady),
-		began: now.Steady, advanced: now.Steady, answer: newAnswer(),
+		began: now.Steady, advanced: now.Steady, answer: newAnswer(), seat: seat{exposure: new(exposure)},
 	}
 }
 
@@ -171,7 +170,7 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 		case question.Seal:
 			c.seal(now, action)
 		case question.Restart:
-			c.restart(action)
+			c.restart(now, action)
 		case question.Settle:
 			c.settle(now, action)
 		case question.Send:
@@ -181,10 +180,10 @@ func (c *Call) Next(now Time) (_ Action, until time.Time) {
 		case question.Wait:
 			if !c.followOthers(now) {
 				c.lap(now, true)
-				return nil, c.wait(action)
+				return nil, c.wait(now, action)
 			}
 		case question.Done:
-			if action.Err == nil || c.Lost() || !c.lookElsewhere(now) {
+			if action.Err == nil || !c.lookElsewhere(now) {
 				return c.finish(now, action.Err), time.Time{}
 			}
 			if len(c.queue) == 0 && c.machine.BlamesRegion() {
@@ -208,7 +207,7 @@ func (c *Call) dequeue(now Time) Action {
 	return nil
 }
 
-func (c *Call) wait(w question.Wait) (until time.Time) {
+func (c *Call) wait(now Time, w question.Wait) (until time.Time) {
 	c.phase, until = waiting, w.Until
 	if w.BackingOff {
 		c.phase = backingOff
@@ -218,7 +217,9 @@ func (c *Call) wait(w question.Wait) (until time.Time) {
 		until = sooner(until, c.route.doubt.due)
 	}
 	for _, r := range c.requests.open {
-		until = sooner(until, r.nextSign)
+		if until = sooner(until, r.nextSign); r.need == question.Part || r.meter != nil && r.meter.Gated() && c.attempt.state == attemptSealed {
+			until = sooner(until, now.Steady.Add(gatePoll))
+		}
 	}
 	return sooner(until, c.route.doubt.again)
 }
@@ -233,7 +234,7 @@ func sooner(a, b time.Time) time.Time {
 
 func (c *Call) finish(now Time, err error) Done {
 	for _, r := range c.requests.open {
-		c.release(r)
+		r.release()
 	}
 	c.requests.open = nil
 	delete(c.device.regions.awaitingTokens, c)
@@ -260,8 +261,10 @@ func (c *Call) facts(now Time) question.Facts {
 	d, snap, stock := c.device, c.snapshot(), c.driver.Stock()
 	f := question.Facts{
 		View:         c.describe(snap, now.Wall),
+		Paid:         c.seat.sealed.paidAt(),
 		Relays:       len(c.route.region.Relays),
 		Elsewhere:    len(c.route.others) > 0,
+		RegionLost:   c.isLost(c.route.region.Name),
 		Redraws:      c.seat.redraws,
 		EmptyWallet:  stock.Empty && !stock.Spare || c.route.seeksToken, // so that it names its seat to no other region
 		FirstContact: stock.FirstContact && !c.route.seeksToken && !c.seat.wary && (d.asking <= draw.AlarmRun/2 || c.seat.seating.Kind != draw.None),
@@ -274,6 +277,9 @@ func (c *Call) facts(now Time) question.Facts {
 		Waiting:      d.backingOff,
 	}
 	f.View.Cosigned -= min(d.clock.lead(now), 0)
+	if c.goal == question.Answer { // A question that adopts a preparation's upload watches the gate for it.
+		f.Gate = d.gate(now, c.seat.exposure)
+	}
 	if f.View.Doubtful {
 		f.View.Lags = now.Wall.After(d.lagsFrom(now, snap))
 		f.Sources = c.route.viewsFrom.ViewSources()

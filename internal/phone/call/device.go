@@ -33,6 +33,8 @@ type Device struct {
 	latest *Snapshot
 	// manifest is that of the last such snapshot that was verified, or nil.
 	manifest *manifest.Manifest
+	// undoubted is when the last verified view was fetched that was not doubtful, or that other servers confirmed.
+	undoubted time.Time
 
 	clock   clock
 	regions regions

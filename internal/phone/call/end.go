@@ -36,16 +36,16 @@ type Record struct {
 
 	device  *Device
 	seating draw.Seating // of Kind None if the question never had a seat
-	wait    time.Time
+	wait    *time.Time   // zero once it is ended, since another call's may have the same time
 }
 
 // Apply changes a state. It may run after the call is closed.
 func (r Record) Apply(now Time, st *device.State) {
 	if r.seating.Kind != draw.None {
 		st.Draws.End(r.seating, r.How, now.Wall)
-	} else {
-		st.Draws.EndWait(r.wait)
 	}
+	st.Draws.EndWait(*r.wait)
+	*r.wait = time.Time{}
 	st.Overloaded = r.device.routes.noteOverload(now, st.Overloaded)
 }
 
@@ -56,10 +56,16 @@ func (r Record) Alarm(st *device.State) draw.Alarm { return st.Draws.In(r.seatin
 // that tells the node to stop at once. If that is lost, the node stops when it has had no reader for a while.
 func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 	if c.goal != question.Answer {
-		return Record{device: c.device}, nil
+		return Record{device: c.device, wait: new(time.Time)}, nil
 	}
 	a := &c.attempt
-	mayRun := a.state == attemptStarted || a.state == attemptSealed && a.unsettled > 0
+	// The gate is now shut to all of the call's envelopes. A token of which no transport has had a byte is as good as new.
+	for _, t := range append(c.sealedAway, c.token) {
+		if t.state == tokenSealed && firstLeft(t.copies).IsZero() {
+			c.dropped = append(c.dropped, t.Token)
+		}
+	}
+	mayRun := a.state == attemptStarted || a.state == attemptSealed && a.unsettled > 0 && !firstLeft(a.token.copies).IsZero()
 	if mayRun && !c.answer.ended && !c.question.Named {
 		send := question.Send{Need: question.Message, Relay: c.requests.relay, QUIC: c.machine.UsesQUIC()}
 		if cancel, _ = c.newRequest(now, send); cancel != nil {
@@ -78,10 +84,7 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 	if c.question.Chat && c.seat.recipient != nil {
 		c.device.kept.keep(now, c.seat.seating.Tie, c.seat.recipient, c.seat.turn)
 	}
-	r := Record{How: c.ending(e), Content: new(c.question.Content), device: c.device, seating: c.seat.seating, wait: c.seat.waitsUntil}
-	if c.seat.untied {
-		r.seating = draw.Seating{}
-	}
+	r := Record{How: c.ending(e), Content: new(c.question.Content), device: c.device, seating: c.seat.seating, wait: new(c.seat.waitsUntil)}
 	c.seat.turn.hear(c.question.Said+e.Text, c.question.Sampled && c.question.Said == "")
 	r.seating.Heard, c.seat.turn = c.question.Chat && c.answer.delivered, nil // A request that saw the answer open must not undo that.
 	return r, cancel
@@ -106,7 +109,7 @@ func (c *Call) ending(e Ending) draw.Ending {
 	switch {
 	case c.answer.state == answerRefused && code != Canceled && code != Interrupted:
 		return draw.Settled
-	case !c.requests.reached || code == StorageFailed || hasty || e.NoSignIn || atDoor || c.Lost():
+	case !c.requests.reached || code == StorageFailed || hasty || e.NoSignIn || atDoor:
 		return draw.Abandoned
 	default:
 		return draw.Unanswered
@@ -135,9 +138,7 @@ func (c *Call) Close(Time) {
 		return
 	}
 	c.device.asking--
-	if p := c.prepared.adopted; p != nil {
-		p.stop()
-	}
+	c.prepared.stopUpload()
 }
 
 // Interruption returns the error for an answer that ended early, after part of it had reached the app.

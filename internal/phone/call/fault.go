@@ -88,11 +88,11 @@ func noRoute(err error) bool {
 	return isUnknownName || slices.Contains([]syscall.Errno{syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.ENETDOWN, syscall.EADDRNOTAVAIL, syscall.EPERM, syscall.EACCES}, errno)
 }
 
-// unexplained reports whether a request met only silence, or a connection that broke. Servers that are too full to
-// refuse do the same, so that does not show the phone to be offline.
+// unexplained reports whether a request met only silence, or a connection that broke or was refused. Servers that are
+// full or dead do the same, so that does not show the phone to be offline.
 func unexplained(err error) bool {
 	failure, isNet := errors.AsType[net.Error](err)
-	signs := []error{question.ErrNoReply, io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}
+	signs := []error{question.ErrNoReply, io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.ECONNREFUSED, syscall.EPIPE}
 	return !noRoute(err) && (isNet && failure.Timeout() || slices.ContainsFunc(signs, func(sign error) bool { return errors.Is(err, sign) }))
 }
 

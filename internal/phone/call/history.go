@@ -59,13 +59,11 @@ func (c *Call) checkHistory(newKey bool) {
 	var whole question.Seating
 	// Only one stretch can travel apart, so an upload that has begun goes on only if it is the larger.
 	if p := &c.prepared; c.question.Request.Part == nil || len(p.span) < h.size {
-		if p.adopted != nil {
-			p.adopted.stop()
-		}
-		c.question.Request.Part, p.followsUpload = nil, false
+		p.stopUpload()
+		c.question.Request.Part = nil
 		c.divide(history{}, &whole)
 	}
-	c.machine.HistoryLost(whole.PartSize)
+	c.machine.Divided(nil, whole.PartSize)
 }
 
 // noteKept follows each chunk of an answer whose head has come. isNew says that this chunk ended the head.
@@ -77,8 +75,9 @@ func (c *Call) noteKept(now Time, isNew bool) {
 	if isNew {
 		// The node has dropped any earlier history in taking the question.
 		t.history = history{}
-		if kept, ok := layout.ParseKept(c.answer.decoder.Response.Header); ok {
-			t.history = history{Kept: kept, size: c.question.Request.Keep, release: c.attempt.seal.Measurement}
+		to := c.seat.sealed.last().to
+		if kept, ok := layout.ParseKept(c.answer.decoder.Response.Header); ok && to != nil {
+			t.history = history{Kept: kept, size: c.question.Request.Keep, release: to.Measurement()}
 		}
 	}
 	t.at, t.history.usedAt = now.Wall, now.Wall

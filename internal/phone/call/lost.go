@@ -137,8 +137,8 @@ func (c *Call) loseRegion(now Time) {
 	}})
 }
 
-func putLast(list []string, s string) []string {
-	return append(slices.DeleteFunc(list, func(other string) bool { return other == s }), s)
+func putLast[T comparable](list []T, s T) []T {
+	return append(slices.DeleteFunc(list, func(other T) bool { return other == s }), s)
 }
 
 // lookElsewhere reports whether a call whose region has made it give up goes on, since another has answered or yet may.

@@ -130,6 +130,13 @@ type prepared struct {
 	span []byte
 }
 
+// stopUpload ends the one that the question has adopted, if any.
+func (p *prepared) stopUpload() {
+	if p.followsUpload = false; p.adopted != nil {
+		p.adopted.stop()
+	}
+}
+
 // Prepare returns the call for a plan and the Update with which it must begin, or nil if there is no need for it now.
 // The driver must Close the call. A failure needs no report: the question will meet it again, or will not need to.
 func (d *Device) Prepare(now Time, driver Driver, plan Plan) (*Call, *Update) {
@@ -184,7 +191,7 @@ func (c *Call) adopt(p *preparation, s *question.Seating) {
 		return
 	}
 	p.adopt()
-	c.question.Request.Part = p.part
+	c.question.Request.Part, c.seat.exposure = p.part, p.upload.exposure
 	c.prepared.adopted, c.prepared.span, c.prepared.followsUpload = p, p.span, !p.stored
 	s.Part, s.PartStored, s.PartSize = true, p.stored, len(p.span)
 }

@@ -3,6 +3,7 @@ package call
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/question"
@@ -126,7 +127,7 @@ func (c *Call) Ended(now Time, r *Request, result Result) {
 		if r.Need == question.ViewOnly && result.Fault.Cause == question.Overloaded && !c.machine.Surplus(r.ID, *result.Fault) {
 			r.sharing.refused(now, r, *result.Fault)
 		}
-		c.fail(now, r.ID, c.judge(r.Message, result))
+		c.fail(now, r.ID, c.judge(r, result))
 		return
 	}
 	c.drop(r.ID)
@@ -168,27 +169,33 @@ func (c *Call) served(now Time, r *Request) {
 }
 
 // judge returns a request's fault as far as it is to be believed.
-func (c *Call) judge(message *seal.Message, result Result) question.Fault {
-	fault := *result.Fault
+func (c *Call) judge(r *Request, result Result) question.Fault {
+	fault, message, s := *result.Fault, r.Message, c.seat.sealed
 	if message == nil {
 		return fault
 	}
 	if message.Paying && result.unspent {
 		c.attempt.unsettled = max(0, c.attempt.unsettled-1)
+		s.paying = slices.DeleteFunc(s.paying, func(other *Request) bool { return other == r })
 	}
 	if !result.refused {
 		return fault
 	}
-	if !c.seat.sealed.Believes(message) {
+	if !s.Believes(message) {
 		return question.Fault{Cause: question.Outdated}
 	}
-	fault.Spent = message.Paying && !result.unspent
+	fault.ByGateway, fault.Spent = true, message.Paying && !result.unspent
 	fault.Superseded = c.device.manifest != nil && c.token.Epoch < c.device.manifest.Token.Epoch
-	if fault.Cause == question.Shard && !c.hasOtherShards(fault.Superseded) {
+	// A node that has sent a chunk seals its "busy". To believe a gateway's would start the question a second time.
+	if fault.Cause == question.Busy && !message.Paying {
 		fault.Cause = question.Path
 	}
-	// A node that has sent a chunk seals its "busy". To believe a gateway's would start the question a second time.
-	if fault.Cause == question.Busy && message.Offset > 0 {
+	if slices.Contains([]question.Cause{question.Busy, question.Token, question.Shard, question.NotHeld}, fault.Cause) {
+		// A gateway says these only if the node has no answer. Only a copy that is still on its way can start one.
+		s.paying = slices.DeleteFunc(s.paying, func(other *Request) bool { return other == r || other.dropped })
+	}
+	s.useless = s.useless || s.inherited && fault.Spent && fault.Cause == question.NotHeld
+	if fault.Cause == question.Shard && !c.hasOtherShards(fault.Superseded) {
 		fault.Cause = question.Path
 	}
 	return fault

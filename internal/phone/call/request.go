@@ -15,13 +15,14 @@ import (
 	"larchmere.example/blindlot/internal/wire/joint/viewask"
 	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 	"larchmere.example/blindlot/internal/wire/refusal"
+	"larchmere.example/blindlot/internal/wire/timing"
 )
 
 // FarewellLimit bounds what a call leaves behind it: its cancel message, and the record of its end.
 const FarewellLimit = 3 * time.Second
 
 // A Request asks to start one HTTP exchange. Report Dialed for a new TCP connection, Heard for each sign of life,
-// Chunk and then Offered for what its reply brings, and last Ended. Only its Meter may be changed, so any goroutine may read it.
+// Chunk and then Offered for what its reply brings, and last Ended. Only its Meter may be changed, so any goroutine may read its fields.
 type Request struct {
 	ID     question.ID // zero if the call wants no report
 	Need   question.Need
@@ -50,6 +51,11 @@ type Request struct {
 
 	sharing *sharing // of its server's region
 	pool    int      // which byte of a reply about room is the question's
+
+	// exposure is nil unless the request is Gated. left is when Pass first let some of it go, and dropped says that no more may.
+	exposure *exposure
+	left     time.Time
+	dropped  bool
 }
 
 // Inner is a binary HTTP request.
@@ -133,6 +139,8 @@ func (c *Call) send(now Time, s question.Send) {
 	case c.followPreparation(now, r, s):
 	case s.Need == question.Part && s.History == 0:
 		c.enqueue(Compute(func() { c.makePart() }), step(func(now Time) { c.start(now, r, s) }))
+	case s.Need == question.Message && !s.Bare:
+		c.verifyRecipient(now, s.ID, c.seat.recipient.Bundle(), func(now Time) { c.start(now, r, s) })
 	default:
 		c.start(now, r, s)
 	}
@@ -145,7 +153,7 @@ func (c *Call) start(now Time, r *request, s question.Send) {
 		return
 	}
 	if s.Need == question.Bundle || s.Need == question.Part || s.Need == question.Message {
-		c.fillForSeat(x, s)
+		c.fillForSeat(now, x, s)
 	}
 	c.machine.Sent(s.ID, x.Server, x.Stock || c.device.NoHeartbeats)
 	if s.Need == question.ViewOnly && c.shareView(now, r, x) {
@@ -243,8 +251,15 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send, through Reg
 	return nil
 }
 
-func (c *Call) fillForSeat(x *Request, s question.Send) {
+func (c *Call) fillForSeat(now Time, x *Request, s question.Send) {
 	c.seat.named, c.seat.asked = true, true
+	if s.Need != question.Bundle && !s.Bare {
+		x.exposure = c.seat.exposure
+	}
+	if s.Guard {
+		// The relay's word lasts as long as a fetched view would, but no longer than the view may be guarded.
+		x.exposure.guarded = now.Wall.Add(min(0, timing.GuardedAge-timing.SealAge-now.Wall.Sub(c.snapshot().drawable.Time())))
+	}
 	switch {
 	case s.Need == question.Bundle:
 		x.Inner = wholeRequest(asks.BundleRequest(c.seat.number()))
@@ -266,6 +281,7 @@ func (c *Call) fillForSeat(x *Request, s question.Send) {
 	x.Inner = x.Message
 	if x.Message.Paying {
 		c.attempt.unsettled++
+		c.attempt.token.copies, c.seat.sealed.paying = append(c.attempt.token.copies, x), append(c.seat.sealed.paying, x)
 	}
 	notice := Message{Relay: x.Server, Envelope: x.Message.Paying, Guarded: s.Guard}
 	if c.machine.CountsOnHistory() {
@@ -333,12 +349,15 @@ func (c *Call) drop(id question.ID) {
 	}
 	r := c.requests.open[i]
 	c.requests.open = slices.Delete(c.requests.open, i, i+1)
-	c.release(r)
+	r.release()
 	c.enqueue(Drop{id})
 }
 
-// release lets other calls know that a request is over.
-func (c *Call) release(r *request) {
+// release lets the gate and other calls know that a request is over.
+func (r *request) release() {
+	if r.meter != nil {
+		r.meter.dropped = true
+	}
 	switch {
 	case r.carrier == leadsView:
 		r.flight.of.land()

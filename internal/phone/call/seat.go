@@ -2,12 +2,12 @@ package call
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
-	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
@@ -18,22 +18,23 @@ import (
 
 // seat is where a call stands in the draw.
 type seat struct {
-	seating  draw.Seating // of Kind None until the call has a seat
-	draws    int          // seats that a question has held. A preparation holds none
-	redraws  int          // that the budget would pay for, as of the last Update
-	wary     bool         // likewise
-	named    bool         // a gateway may have seen a seat of the call's
-	asked    bool         // this call has itself sent one a request for a seat
-	untied   bool         // the call is a recall, and no tie holds it
-	offShift bool         // the held draw's seat was, as the question was asked
-	// waitsUntil names the wait that is on record while the question has no seat, if there is one.
+	seating draw.Seating // of Kind None until the call has a seat
+	draws   int          // seats that a question has held. A preparation holds none
+	redraws int          // that the budget would pay for, as of the last Update
+	wary    bool         // likewise
+	named   bool         // a gateway may have seen a seat of the call's
+	asked   bool         // this call has itself sent one a request for a seat
+	// offShift is when the question was asked, if the held draw's seat was then out of its shift. Otherwise it is zero.
+	offShift time.Time
+	// waitsUntil names the wait that is on record until the question ends.
 	waitsUntil time.Time
 
 	// recipient is the present seat's, or nil. It is verified again under the newest view before each use.
 	recipient *view.Recipient
 	// sealed has the question's secret for the present seat, or is nil. left has those for the seats that it has left.
-	sealed *seal.Question
-	left   map[uint32]*seal.Question
+	sealed   *secret
+	left     map[uint32]*secret
+	exposure *exposure // of what it sends to the present seat. It is never nil
 	// turn is what the Device remembers of a chat's question at the present seat, or nil. history is what the question leaves out.
 	turn    *turn
 	history history
@@ -67,15 +68,13 @@ type Heard struct {
 func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, heard []Heard) (*Call, *Update) {
 	body, asked := q.Request.Body, now
 	spec.Size, spec.PartSize, spec.Admission = len(body), min(len(body), layout.MaxPart), d.NeedsAdmission(now)
-	spec.Recall, spec.Admission = q.Recall != nil, spec.Admission && q.Recall == nil
 	c := d.Begin(now, driver, spec)
 	c.question = q
 	c.prepared.span = body[:spec.PartSize]
 	d.asking++
-	if d.lastModel = q.Model; spec.Recall {
-		return c, c.recall()
-	} else if q.After != nil {
-		c.follow(now, q.After)
+	if d.lastModel = q.Model; q.Recall != nil {
+		q.Content = q.Content.Recalling(q.Recall.pick(), q.Recall.Moves)
+		put(&c.seat.left, q.Recall.Seat, q.Recall.takeUp())
 	}
 
 	var seating draw.Seating
@@ -85,10 +84,12 @@ func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, he
 		}
 		c.retryLost(now, st)
 		d.kept.keepHeld(Time{now.Steady, asked.Wall}, &st.Draws)
-		if pool, known := d.firstChoice(last.memory.Pools(), q.Model); known {
+		if pool, known := d.firstChoice(last.memory.Pools(), q.Model); known || q.Recall != nil {
 			content := q.Content.In(pool)
-			c.seat.offShift = d.offShift(last, st.Draws.In(pool).Held, asked.Wall)
-			if c.seat.offShift || d.shiftChanged(last, st.Draws.SendersTie(content), asked.Wall) {
+			if d.offShift(last, st.Draws.In(pool).Held, asked.Wall) {
+				c.seat.offShift = asked.Wall
+			}
+			if !c.seat.offShift.IsZero() || d.shiftChanged(last, st.Draws.SendersTie(content), asked.Wall) {
 				content = content.NeedingView()
 			}
 			if seating = st.Draws.Claim(content, asked.Wall); last.verified != nil {
@@ -98,10 +99,8 @@ func (d *Device) Ask(now Time, driver Driver, spec question.Call, q Question, he
 		if seating.Kind == draw.None && c.mayDrawAhead(now, asked.Wall, st, last) {
 			seating = st.Draws.DrawAhead(q.Content, c.lot(last), asked.Wall)
 		}
-		if seating.Kind == draw.None && (!last.recent(asked.Wall) || !driver.HasToken(st, last.drawable.Manifest())) {
-			// The servers will choose when this question gets its seat, and meanwhile another process may prepare.
-			c.seat.waitsUntil = st.Draws.Await(asked.Wall, draw.MaxFlight)
-		}
+		// The servers will choose when this call gets its seat and when it ends, and meanwhile another process may prepare.
+		c.seat.waitsUntil = st.Draws.Await(asked.Wall, draw.MaxFlight)
 		return nil
 	}
 	return c, &Update{call: c, change: claim, then: func(_ Time, err error) {
@@ -167,14 +166,12 @@ func (c *Call) draw() {
 			return // The Machine must look again, since the wallet may have no token for the new region.
 		}
 		if l = c.drawable(now, stored); l.from != nil {
-			if own := draws.In(l.Pool()); c.seat.offShift && c.device.offShift(l.Snapshot, own.Held, l.drawable.Time()) {
+			// The fresh view shows only that the phone's clock is about right. Its own time is the servers' choice, and they have seen the draw.
+			if own := draws.In(l.Pool()); !c.seat.offShift.IsZero() && c.device.offShift(l.Snapshot, own.Held, c.seat.offShift) {
 				own.Held = nil
 			}
 			shifted = c.followShift(now, draws, l)
 			seating, wait = draws.Begin(c.question.Content, l, now.Wall, l.drawable.Time())
-		}
-		if seating.Kind != draw.None {
-			draws.EndWait(c.seat.waitsUntil)
 		}
 	}, func(now Time) {
 		switch {
@@ -184,7 +181,7 @@ func (c *Call) draw() {
 			c.hold(seating, drawKinds[seating.Kind])
 		case wait > 0:
 			const words = "many questions have gone unanswered, and the next new one must wait %v"
-			c.machine.Spaced(now.Steady, wait, Errorf(SteeringSuspected, words, wait.Round(time.Second/10)))
+			c.machine.Spaced(now.Steady, c.facts(now), wait, Errorf(SteeringSuspected, words, wait.Round(time.Second/10)))
 		case seating.Crowded:
 			const words = "this client has no room to remember another chat or unanswered request of this sender's until older ones end: " +
 				`give each user a "user" or an API key of their own, or use several clients`
@@ -269,18 +266,25 @@ func (c *Call) hold(seating draw.Seating, kind DrawKind) {
 	first := c.seat.draws == 0
 	c.leaveSeat()
 	c.seat.seating, c.route.seeksToken = seating, false
-	c.seat.sealed = c.seat.left[seating.Seat]
+	if c.seat.sealed = c.seat.left[seating.Seat]; c.seat.sealed != nil {
+		c.seat.exposure.releases = slices.Clone(c.seat.sealed.releases)
+	}
 	c.seat.draws++
 	c.notify(Draw{Kind: kind, Seat: seating.Seat, LiveSeats: int(seating.Live)})
 
 	// A sender's request that holds no answer opens a chat, so it has a new question's priority and a bundle of its own.
 	opens := seating.Daily && c.question.Answers == 0
-	s := question.Seating{Daily: seating.Daily, Retry: seating.Kind == draw.Retry, Ahead: kind == Ahead}
+	s := question.Seating{Daily: seating.Daily, Retry: seating.Kind == draw.Retry, Ahead: kind == Ahead, Unanswered: seating.Counted}
 	s.Later = first && (seating.Continues || seating.Daily && !opens)
 	var work *preparation
 	if first {
 		c.seat.named = kind != Free && kind != Ahead
 	}
+	if s.Recalled = first && c.question.Recall != nil; s.Recalled {
+		c.machine.Seated(s) // It becomes a turn of its chat only if it must be asked again, in restart.
+		return
+	}
+	c.question.Recall = nil
 	// The round trip that a chat's bundle saves would tell another caller that it had guessed the chat's words.
 	if first && !c.device.kept.isAnothers(seating.Tie, c.question.Caller) {
 		if work = c.device.kept.takePreparation(seating); !opens {
@@ -305,7 +309,7 @@ func (c *Call) leaveSeat() {
 		s.sealed.Restart()
 		put(&s.left, s.seating.Seat, s.sealed)
 	}
-	c.seat.recipient = nil
+	c.seat.recipient, c.seat.exposure = nil, new(exposure)
 	c.prepared.work = nil
 	c.question.Request.Part = nil
 	c.answer = newAnswer()
@@ -313,7 +317,7 @@ func (c *Call) leaveSeat() {
 
 // admit verifies a bundle for the question's seat.
 func (c *Call) admit(now Time, bundle []byte) {
-	c.verifyRecipient(now, bundle, func(now Time) {
+	c.verifyRecipient(now, 0, bundle, func(now Time) {
 		if c.goal == question.Prepare {
 			c.device.kept.admitted(now, c.prepared.work, c.seat.recipient)
 		}
@@ -324,27 +328,29 @@ func (c *Call) admit(now Time, bundle []byte) {
 }
 
 // verifyRecipient checks a bundle under the newest view. If it is good, it becomes the call's recipient, and then follows.
-func (c *Call) verifyRecipient(now Time, bundle []byte, then step) {
+// If not, the request with the ID, unless that is 0, is never sent.
+func (c *Call) verifyRecipient(now Time, id question.ID, bundle []byte, then step) {
 	snap, pick, allowed := c.snapshot(), draw.Pick{}, false
 	if snap.verified != nil {
 		pick, allowed = c.lot(snap).Follow(c.seat.seating.Pick)
-	}
-	if !allowed {
-		// Another call has changed the view since the Machine looked.
-		c.fail(now, 0, c.seatFault(errOvertaken))
-		return
 	}
 	var (
 		recipient *view.Recipient
 		err       error
 	)
-	if known := c.seat.recipient; known != nil && bytes.Equal(known.Bundle(), bundle) {
+	switch known := c.seat.recipient; {
+	case !allowed:
+		err = errOvertaken // Another call has changed the view since the Machine looked.
+	case known != nil && bytes.Equal(known.Bundle(), bundle):
 		recipient, err = snap.verified.Renew(known, now.Wall)
-	} else {
+	default:
 		c.enqueue(Compute(func() { recipient, err = c.device.verifier.Admit(snap.verified, c.seat.number(), bundle, now.Wall) }))
 	}
 	c.enqueue(step(func(now Time) {
 		if err != nil {
+			if id != 0 {
+				c.fail(now, id, *Held().Fault)
+			}
 			c.fail(now, 0, c.seatFault(err))
 			return
 		}

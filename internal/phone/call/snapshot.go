@@ -100,6 +100,9 @@ func (d *Device) publish(s *Snapshot) {
 	if s.verified != nil {
 		d.manifest = s.verified.Manifest()
 	}
+	if s.verified != nil && !s.doubtful {
+		d.undoubted = s.fetched
+	}
 	d.latest = s
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
 )
 
@@ -56,9 +57,10 @@ type turn struct {
 	tie    draw.TieID
 	place  *list.Element // in turns.byAge, or nil once the turn is forgotten or has been continued
 
-	seat   uint32
-	secret layout.Secret
-	prompt prefix
+	seat    uint32
+	secret  layout.Secret
+	release attested.Measurement // the only one that the secret has been sealed to, or zero
+	prompt  prefix
 	// history, if there is one, is of that prompt or of an earlier one with which it begins.
 	history history
 	at      time.Time
@@ -70,6 +72,14 @@ type turn struct {
 	// guessedNext says that a wrong guess has since had one more answer than the prompt, and guessedOther that one has had any other number.
 	// They are kept apart so that a new chat, or one that has just missed, does not make every other miss.
 	guessedNext, guessedOther bool
+}
+
+// secretFor returns the chat's secret for an envelope to a release. Each release gets its own, so none outlives a revocation.
+func (t *turn) secretFor(release attested.Measurement) layout.Secret {
+	if t.release != release {
+		t.secret, t.release = layout.NewSecret(), release
+	}
+	return t.secret
 }
 
 func (t *turn) guessedLike(c Claim) *bool {
@@ -126,13 +136,13 @@ func (c *Call) continueChat(s *question.Seating, then step) {
 	candidates := turns.at(q.Caller, seating)
 	var last *turn
 	c.enqueue(Compute(func() { last, next.prompt = bestOf(candidates, q) }), step(func(now Time) {
-		next.secret, next.at = layout.NewSecret(), now.Wall
+		next.at = now.Wall
 		continues := false
 		if last != nil && last.place != nil { // Another request may have continued it meanwhile.
 			continues, next.private = last.judge(q.Claim)
 		}
 		if continues {
-			next.secret, next.history = last.secret, last.history.alive(now)
+			next.secret, next.release, next.history = last.secret, last.release, last.history.alive(now)
 			turns.forget(last)
 		}
 		// A stranger's wrong guess can go on from a shorter chat of the stranger's own, and so get that one's secret.
@@ -140,8 +150,7 @@ func (c *Call) continueChat(s *question.Seating, then step) {
 			turns.noteGuess(q.Claim, continues && q.BeforeAnswer == last.messages)
 		}
 		turns.add(now, next, seating.Daily)
-		c.seat.turn, q.Request.Chat = next, next.secret
-		if q.Prompt >= minHistory {
+		if c.seat.turn = next; q.Prompt >= minHistory {
 			q.Request.Keep = q.Prompt
 		}
 		c.divide(next.history, s)

@@ -187,7 +187,7 @@ func (c *Call) settle(now Time, action question.Settle) {
 		settled.doubtFrom = d.lagsFrom(now, snap)
 	}
 	if snap == d.latest {
-		d.latest = &settled
+		d.publish(&settled)
 	} else {
 		c.views.unproven = &settled
 	}

@@ -86,6 +86,8 @@ type Outcome struct {
 	Started bool
 	// Unspent is set if every message of the attempt was refused with the word that no spend of the token was tried.
 	Unspent bool
+	// Unsent is set if the token has not left the device, in this attempt or an earlier one. It may then go back to the wallet.
+	Unsent bool
 	// Err is nil if the answer came whole.
 	Err error
 }

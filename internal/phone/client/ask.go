@@ -58,7 +58,6 @@ type Question struct {
 	MaxAttempts int
 	// AnswerName, if set, lets a later call read the same answer. It is not sent.
 	AnswerName string
-	after      *call.Call // as in call.Question
 }
 
 // A Checkpoint names one state of the public log.
@@ -188,7 +187,7 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	}
 	cleaned.Trace, _ = ctx.Value(TraceKey{}).(*call.Trace)
 	var named naming
-	if cleaned.After = q.after; q.AnswerName != "" {
+	if q.AnswerName != "" {
 		if named, err = c.lookUp(ctx, q.AnswerName, &cleaned); err != nil {
 			return nil, call.Explain(call.StorageError(err), ctx.Err())
 		}
@@ -233,9 +232,7 @@ func (c *Client) Ask(ctx context.Context, q Question) (*Answer, error) {
 		return nil, err
 	}
 	err = a.pursue()
-	if err, q.after = a.end(err, call.Ending{Waited: time.Since(began)}), a.call; a.call.Lost() {
-		return c.Ask(ctx, q)
-	} else if err != nil {
+	if err = a.end(err, call.Ending{Waited: time.Since(began)}); err != nil {
 		return nil, err
 	}
 	_, content := a.call.Response()

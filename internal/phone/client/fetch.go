@@ -43,7 +43,30 @@ type fetch struct {
 	heard    func()
 	received func([]seal.Chunk, *call.Offer)
 	offered  *call.Offer // a view that has yet to be passed on
+	held     atomic.Bool // the gate has stopped its body
 }
+
+// A gatedBody gives a transport the bytes of a question, for as long as the device's gate lets them leave.
+type gatedBody struct {
+	*fetch
+	rest bytes.Reader
+}
+
+var errHeld = errors.New("the question may no longer leave the device")
+
+func (b *gatedBody) Read(p []byte) (int, error) {
+	if b.rest.Len() > 0 && !askDevice(b.client, func(now call.Time) bool { return b.client.device.Pass(now, b.Request) }) {
+		b.held.Store(true)
+		return 0, errHeld
+	}
+	n, err := b.rest.Read(p)
+	if b.Need == question.Part && n > 0 {
+		b.meter.out.add(n)
+	}
+	return n, err
+}
+
+func (*gatedBody) Close() error { return nil }
 
 func (c *Client) newFetch(r *call.Request) *fetch {
 	return &fetch{Request: r, client: c, via: c.network.transport(r.Root), meter: r.Meter.(*meter)}
@@ -52,6 +75,9 @@ func (c *Client) newFetch(r *call.Request) *fetch {
 func pathFailure(err error) call.Result { return call.Result{Fault: new(call.PathFault(err))} }
 
 func (x *fetch) broken(err error) call.Result {
+	if x.held.Load() {
+		return call.Held()
+	}
 	if replaced, ok := errors.AsType[transport.Replaced](err); ok {
 		return call.Replaced(replaced.ByTCP, transport.Unsent(err))
 	}
@@ -90,10 +116,8 @@ func (x *fetch) roundTrip(ctx context.Context, url string, header http.Header, b
 	if err != nil {
 		return nil, err
 	}
-	if x.Need == question.Part {
-		req.GetBody = func() (io.ReadCloser, error) {
-			return io.NopCloser(io.TeeReader(bytes.NewReader(body), &x.meter.out)), nil
-		}
+	if x.Gated() {
+		req.GetBody = func() (io.ReadCloser, error) { return &gatedBody{x, *bytes.NewReader(body)}, nil }
 		req.Body, _ = req.GetBody()
 	}
 	req.Header = header

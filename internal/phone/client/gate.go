@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"time"
 
 	"larchmere.example/blindlot/internal/phone/call"
 )
@@ -17,6 +18,9 @@ const (
 	maxDaily = 16
 	// A gate that a busy seat has narrowed widens by one each time so many requests have ended.
 	widenEvery = 4
+	// Other devices may be what kept the seat busy, so it also widens by one if none has ended for firstWidening after a refusal.
+	// That wait grows fourfold each time, since another refusal may cost a token.
+	firstWidening = 3 * time.Second
 )
 
 // SpreadAdvice tells the author of a busy app how to reach more seats than one.
@@ -40,6 +44,7 @@ type gateKey struct {
 type gate struct {
 	width, inFlight, ended int
 	waiting                []*pass
+	refusals, widenings    int // widenings counts those by time
 }
 
 // A pass is one request's place at a gate. The nil pass is that of a question that needs none.
@@ -73,12 +78,26 @@ func (p *pass) yield(ctx context.Context) (waited bool, _ error) {
 		if waited = p.inFlight && g.inFlight > 1; waited {
 			g.inFlight--
 			g.width, g.waiting, p.inFlight = g.inFlight, slices.Insert(g.waiting, 0, p), false
+			g.refusals++
+			p.widenLater(g)
 		}
 	})
 	if !waited {
 		return false, nil
 	}
 	return true, p.wait(ctx)
+}
+
+// widenLater widens a gate unless another refusal or a request's end comes first.
+func (p *pass) widenLater(narrowed *gate) {
+	events := narrowed.refusals + narrowed.ended
+	time.AfterFunc(firstWidening<<min(2*narrowed.widenings, 16), func() {
+		p.change(func(g *gate) {
+			if g == narrowed && g.refusals+g.ended == events {
+				g.width, g.widenings = g.width+1, g.widenings+1
+			}
+		})
+	})
 }
 
 func (p *pass) wait(ctx context.Context) error {

@@ -13,40 +13,42 @@ import (
 
 // A naming is a call's part in an answer that outlives its app. Its exported fields are stored beside the answer's secret.
 type naming struct {
-	Details Details  `json:"details"`
-	Receipt *Receipt `json:"receipt"`
+	Details Details    `json:"details"`
+	Receipt *Receipt   `json:"receipt"`
+	Seals   call.Seals `json:"seals"`
 
 	own     device.Answer // as this call last stored it or took it up
 	refused bool          // the device had no room for the secret
 }
 
-// lookUp gives a question what an earlier call has stored of its named answer, unless a recall has found that lost.
+// lookUp gives a question what an earlier call has stored of its named answer.
 func (c *Client) lookUp(ctx context.Context, name string, q *call.Question) (n naming, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, storageLimit)
-	defer cancel()
+	if _, bounded := ctx.Deadline(); !bounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, callLimit)
+		defer cancel()
+	}
 	st, err := device.Read(ctx, c.opts.Storage)
 	if err != nil {
 		return n, err
 	}
 	q.Request.Head.Header = append(q.Request.Head.Header, layout.Named)
 	asked := fmt.Appendf(nil, "%x %q %q %q %x", q.Caller, name, q.Model, q.Request.Head.Path, sha256.Sum256(q.Request.Body))
-	if q.Named, n.own.Key = true, st.AnswerKey(q.Content.Sender(), sha256.Sum256(asked)); q.After != nil {
-		return n, nil
-	}
+	q.Named, n.own.Key = true, st.AnswerKey(q.Content.Sender(), sha256.Sum256(asked))
 	kept, err := device.TakeUpAnswer(ctx, c.opts.Storage, n.own.Key, c.now())
 	if len(kept.Secret) == layout.SecretSize && json.Unmarshal(kept.Receipt, &n) == nil && n.Receipt != nil {
-		q.Recall, q.RecallSeat, n.own = &kept, n.Details.Seat, kept
+		q.Recall, n.own = &call.Recall{Answer: kept, Seals: n.Seals, Seat: n.Details.Seat, Live: uint32(n.Details.LiveSeats)}, kept
 	}
 	return n, err
 }
 
 // keepAnswer stores the secret of a named answer, with what was verified of its seat.
-func (r *run) keepAnswer(a device.Answer) {
+func (r *run) keepAnswer(keep call.KeepAnswer) {
 	ctx, cancel := r.storageContext()
 	defer cancel()
-	details := r.details()
+	a, details := keep.Answer, r.details()
 	a.Key, a.Sealed = r.named.own.Key, r.client.now()
-	a.Receipt, _ = json.Marshal(naming{Details: details, Receipt: details.Receipt}) // These fields always encode.
+	a.Receipt, _ = json.Marshal(naming{Details: details, Receipt: details.Receipt, Seals: keep.Seals}) // These fields always encode.
 	kept, err := device.KeepAnswer(ctx, r.client.opts.Storage, a)
 	if r.named.own, r.named.refused = a, !kept; err != nil {
 		r.call.Abort(call.StorageError(err))

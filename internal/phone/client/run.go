@@ -96,7 +96,7 @@ func (r *run) drive() error {
 				r.with(r.call.Yielded)
 			}
 		case call.KeepAnswer:
-			r.keepAnswer(action.Answer)
+			r.keepAnswer(action)
 		case call.SaveLead:
 			r.saveLead(action.Lead)
 		case call.KeepEvidence:

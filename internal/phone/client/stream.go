@@ -57,10 +57,7 @@ func (c *Client) Stream(ctx context.Context, q Question) (*Stream, error) {
 	case <-s.started:
 	case <-s.stopped:
 		if !a.call.Delivered() {
-			if err, q.after = a.end(s.outcome, call.Ending{Waited: time.Since(began)}), a.call; a.call.Lost() {
-				return c.Stream(ctx, q)
-			}
-			return nil, err
+			return nil, a.end(s.outcome, call.Ending{Waited: time.Since(began)})
 		}
 	}
 	s.unwatch = context.AfterFunc(a.ctx, func() { _ = s.end(a.ctx.Err()) })

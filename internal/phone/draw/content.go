@@ -43,6 +43,9 @@ type Content struct {
 	chat      bool // it is a chat request
 	pool      PoolID
 	needsView bool // see NeedingView
+	// recalls is the seat that may hold the question's answer, or nil. moves is how often the question paid to get there.
+	recalls *Pick
+	moves   uint8
 }
 
 // Single describes a question that is no chat request, such as Ask's.
@@ -77,6 +80,12 @@ func (c Content) Named(name string) Content {
 // since another's seat would confirm a guess. A name leads to its chat whoever gives it.
 func (c Content) From(sender [sha256.Size]byte) Content {
 	c.sender = sender
+	return c
+}
+
+// Recalling returns the question as one whose named answer an earlier call has left at a seat.
+func (c Content) Recalling(at Pick, moves uint8) Content {
+	c.recalls, c.moves = &at, moves
 	return c
 }
 

@@ -73,7 +73,7 @@ type State struct {
 	// PoolState is the first pool's, and Others has that of any other that was used.
 	PoolState
 	Others map[PoolID]*PoolState
-	// Waits holds, for each call that is waiting for the servers and has no seat, the time by which it must end.
+	// Waits holds, for each call that is waiting for the servers, the time by which it must end.
 	Waits []time.Time
 	// Ties are in the order of their last use. Shelved says that the caller keeps older ones apart, as Recall describes.
 	Ties    []*Tie
@@ -113,12 +113,14 @@ type Seating struct {
 	Crowded bool
 	// Warned reports that the question is no retry, and took its seat while that pool's alarm was wary.
 	Warned bool
+	// Counted reports that the servers have left the same request, or its sender's last, unanswered.
+	Counted bool
+	Moves   uint8 // that its tie has paid for
 	// Heard is for the caller to set before End, if part of an answer has reached the app.
 	Heard bool
 
 	content Content
 	request TieID // the request's own tie
-	moves   uint8 // the tie's
 }
 
 // Claim gives a question the seat that is already its own: that of its chat or its sender, that of an identical
@@ -129,6 +131,9 @@ func (s *State) Claim(c Content, now time.Time) Seating {
 	s.pinOthers(c.pool, now)
 	r := s.route(c)
 	switch {
+	case c.recalls != nil:
+		s.Pin(now)
+		return s.retake(r, c, now)
 	case r.step == openChat:
 		if c.needsView || s.refuses(r, c) || !s.mayTakeHeld(c, now) {
 			return Seating{}

@@ -64,7 +64,7 @@ func (p *PoolState) pin(since time.Time) {
 	}
 }
 
-// Await records that the app has begun a call that waits for the servers, for at most limit, and holds no seat.
+// Await records that the app has begun a call that waits for the servers, for at most limit.
 // It pins the held draw, and any that Prepare makes before EndWait is given the time that Await returns.
 func (s *State) Await(now time.Time, limit time.Duration) time.Time {
 	s.Pin(now)
@@ -97,7 +97,7 @@ func (s *State) KeepHeld(p Pick, age time.Duration, now time.Time) {
 }
 
 // NeedingView returns the question as one that Claim gives no held draw, and no sender's seat. That is for a seat whose shift has
-// changed by the phone's clock. If the witnesses' time agrees, the caller drops that draw or calls FollowShift, before Begin.
+// changed by the phone's clock. Once it has a fresh view, the caller drops that draw or calls FollowShift, before Begin.
 func (c Content) NeedingView() Content {
 	c.needsView = true
 	return c

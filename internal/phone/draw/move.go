@@ -21,7 +21,7 @@ func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seat
 			return q, false
 		}
 	}
-	if q.Pick, q.moves = tie.Pick, tie.Moves; q.Daily {
+	if q.Pick, q.Moves = tie.Pick, tie.Moves; q.Daily {
 		q.Tie = tie.ID
 	}
 	return q, paid

@@ -69,10 +69,26 @@ func (s *State) repeats(chat *Tie, k keys) bool {
 // requestOf returns the tie of a chat's last request, or nil.
 func (s *State) requestOf(chat *Tie) *Tie { return s.exactly(chat.Asked, chat.Request) }
 
-// Rejoin is Claim for a call that only reads the answer to an earlier one. It gives no seat but that of the unanswered request.
-func (s *State) Rejoin(c Content, seat uint32, now time.Time) (q Seating) {
-	if r := s.route(c); r.step == retry && r.tie.Seat == seat {
+// retake seats a recall. That is a retry at its answer's seat, even if the request was answered and its tie has ended.
+// It is no new turn of its chat. To leave the seat it pays, or follows the chat or the sender that already has.
+func (s *State) retake(r route, c Content, now time.Time) Seating {
+	at, holder := *c.recalls, s.find(r.keys.holder, c.pool)
+	at.Pool, at.Daily = c.pool, c.Daily()
+	if holder != nil && holder.Seat == at.Seat {
+		at = holder.Pick
+	}
+	q := Seating{Kind: Retry, content: c}
+	if r.step != retry && !c.Daily() {
+		r.tie = s.add(Tie{Of: OfRequest, Key: r.keys.request, Pick: at, Moves: c.moves, Claimed: c.named()}, now)
+	}
+	if r.tie != nil {
 		q = s.seat(r, Retry, c, now)
+	}
+	if holder != nil {
+		q.Tie, q.Continues = holder.ID, holder.Continued
+	}
+	if r.tie == nil || q.Seat != at.Seat {
+		q.Pick = at
 	}
 	return q
 }
@@ -112,15 +128,15 @@ func (s *State) open(r route, p Pick, toll Toll, kind Kind, c Content, now time.
 // seat records that a request is in flight under its route's tie.
 func (s *State) seat(r route, kind Kind, c Content, now time.Time) Seating {
 	tie := r.tie
-	q := Seating{Kind: kind, Tie: tie.ID, request: tie.ID, content: c, Warned: kind != Retry && s.In(tie.Account()).Alarm.Wary()}
+	q := Seating{Kind: kind, Tie: tie.ID, request: tie.ID, content: c, Counted: tie.Counted, Warned: kind != Retry && s.In(tie.Account()).Alarm.Wary()}
 	if tie.Of == OfChat {
 		request := s.ask(tie, r.keys, kind == Later, now)
-		request.Sender, q.request = r.keys.sender, request.ID
+		request.Sender, q.request, q.Counted = r.keys.sender, request.ID, request.Counted
 		s.use(request, now, now)
 	}
 	tie.Sender = r.keys.sender
 	s.use(tie, now, now)
-	q.Pick, q.moves, q.Continues = tie.Pick, tie.Moves, tie.Continued
+	q.Pick, q.Moves, q.Continues = tie.Pick, tie.Moves, tie.Continued
 	return q
 }
 
@@ -145,5 +161,5 @@ func (s *State) ask(chat *Tie, k keys, later bool, now time.Time) *Tie {
 
 // restore puts back the tie of a request that has lost it while it was in flight, as when an identical one was answered.
 func (s *State) restore(q Seating, k keys, now time.Time) *Tie {
-	return s.add(Tie{ID: q.request, Of: OfRequest, Key: k.request, Sender: k.sender, Pick: q.Pick, Moves: q.moves, Claimed: q.content.named()}, now)
+	return s.add(Tie{ID: q.request, Of: OfRequest, Key: k.request, Sender: k.sender, Pick: q.Pick, Moves: q.Moves, Claimed: q.content.named()}, now)
 }

@@ -29,15 +29,13 @@ type TakeToken struct {
 
 // Seal asks to verify the recipient under the present view, and to seal a new envelope to it. Report Sealed.
 type Seal struct {
-	// Again keeps the present envelope, so only the recipient is verified.
-	Again bool
 	// WithPart leaves the part's bytes out of the envelope, and WithHistory those of the history.
 	WithPart, WithHistory bool
 }
 
 // Restart asks to forget what has come of the answer, none of which has reached the app.
 type Restart struct {
-	// NewSecret is set if the node still holds that answer, and would only send it again.
+	// NewSecret is set if the node still holds that answer and would only send it again, or the Gate is Revoked.
 	NewSecret bool
 }
 

@@ -38,10 +38,6 @@ const (
 	shortPatience = 3 * time.Second
 	// fewTries is how many requests may fail a call that no user is waiting for.
 	fewTries = 3
-	// deadFor is how long a seat may be out of reach before an answer that the user is reading counts as lost.
-	// Once the manifest has the seat out, a random time from timing.EvictedWait to that replaces it, so that a lost zone's users
-	// do not all ask again at the same instant. Both outlast a pause of 6 s, and the gateways' return to the node.
-	deadFor = timing.ReaderWait
 )
 
 type backOff struct {
@@ -86,7 +82,7 @@ func (m *Machine) pause(now time.Time, f Facts, relay string, fault Fault) {
 		m.giveUp()
 		return
 	}
-	wait := m.jitter(max(m.doubled(b.failures-quickTries), b.visitPause))
+	wait := m.call.around(max(doubled(b.failures-quickTries), b.visitPause))
 	if f.Strained && fault.Cause != Overloaded && fault.Cause != PartMissing { // A node that waits for a part shows that there is no outage.
 		wait *= strainedPauses
 	}
@@ -94,7 +90,7 @@ func (m *Machine) pause(now time.Time, f Facts, relay string, fault Fault) {
 		wait = min(wait, keyPoll*3/4+m.call.Jitter(keyPoll/2))
 	}
 	switch {
-	case m.resumable(now):
+	case m.resumable(now, f):
 		// No server may make the question stay away until its node has stopped the answer.
 		b.until = now.Add(min(wait, nextResume))
 		if fault.Cause == Overloaded {
@@ -110,9 +106,9 @@ func (m *Machine) pause(now time.Time, f Facts, relay string, fault Fault) {
 // waitForSeat sets the wait of a question that would move and cannot.
 func (m *Machine) waitForSeat(now time.Time, f Facts) {
 	m.backOff.failures++
-	wait := m.jitter(min(m.doubled(m.backOff.failures), seatPause))
+	wait := m.call.around(min(doubled(m.backOff.failures), seatPause))
 	switch left := m.call.MaxAttempts - m.attempts; {
-	case m.resumable(now):
+	case m.resumable(now, f):
 		m.backOff.until = now.Add(min(wait, nextResume))
 		return
 	case m.seat.strikes > 0 && m.amongTheDead(now):
@@ -123,25 +119,9 @@ func (m *Machine) waitForSeat(now time.Time, f Facts) {
 		wait = 0
 	case m.attempts > 1:
 		// Each refusal of a busy seat costs an attempt, so the last ones are spread over the time that is left.
-		wait = max(wait, m.limit().Sub(now)/time.Duration(3*left*left))
+		wait = max(wait, m.limit(f).Sub(now)/time.Duration(3*left*left))
 	}
 	m.sleep(now, f, wait)
-}
-
-// waitForAnswer sets the wait of a question whose seat is out of reach in the middle of its answer, or ends it.
-func (m *Machine) waitForAnswer(now time.Time, f Facts, fault Fault) {
-	wait := deadFor
-	if f.View.Bars {
-		// Most gateways have lost the seat, so no other relay is worth trying in a hurry.
-		wait, m.backOff.failures = m.seat.evictedFor, max(m.backOff.failures, 2*quickTries)
-	}
-	m.pause(now, f, "", fault)
-	switch lost := m.seat.struck.Add(max(wait, m.call.Linger)); {
-	case !now.Before(lost):
-		m.giveUp()
-	case lost.Before(m.backOff.until):
-		m.backOff.until = lost
-	}
 }
 
 // sleep waits for about the given time, but keeps some of what is left for later tries.
@@ -149,9 +129,9 @@ func (m *Machine) sleep(now time.Time, f Facts, wait time.Duration) {
 	if wait > 0 {
 		wait = max(wait, crowding(f))
 	}
-	if left := m.limit().Sub(now); left > tooLate {
+	if left := m.limit(f).Sub(now); left > tooLate {
 		wait = min(wait, left/2+m.call.Jitter(left/4))
-	} else if !m.limit().Equal(m.call.Deadline) {
+	} else if !m.limit(f).Equal(m.call.Deadline) {
 		wait = min(wait, left)
 	}
 	m.backOff.until = now.Add(wait)
@@ -162,26 +142,21 @@ func crowding(f Facts) time.Duration {
 }
 
 // doubled returns the nth wait of the back-off, from 1.
-func (m *Machine) doubled(n int) time.Duration {
+func doubled(n int) time.Duration {
 	if n < 1 {
 		return 0
 	}
 	return min(firstPause<<min(n-1, 8), maxPause)
 }
 
-// jitter keeps devices that failed together from returning together.
-func (m *Machine) jitter(d time.Duration) time.Duration { return d/2 + m.call.Jitter(d) }
-
-// resumable reports whether the node may still be running the answer, and waiting for a reader.
-func (m *Machine) resumable(now time.Time) bool {
-	return m.seat.held && now.Sub(m.backOff.progress) < timing.ReaderWait
-}
+// around returns half to one and a half times d, which keeps devices that failed together from returning together.
+func (c *Call) around(d time.Duration) time.Duration { return d/2 + c.Jitter(d) }
 
 // Limit returns when the call gives up, unless a chunk comes first.
 func (m *Machine) Limit() time.Time {
 	kept := max(timing.Retention, m.call.Linger+timing.ReaderWait) // a node takes some seconds to miss its reader
 	switch deadline, progress := m.call.Deadline, m.backOff.progress; {
-	case m.seat.held && (deadline.IsZero() || deadline.Sub(progress) > kept):
+	case m.seat.held && !m.seat.recalled && (deadline.IsZero() || deadline.Sub(progress) > kept):
 		return progress.Add(kept)
 	case deadline.IsZero():
 		return progress.Add(patience + m.backOff.slept)
@@ -191,19 +166,23 @@ func (m *Machine) Limit() time.Time {
 }
 
 // limit returns the time after which no request is started. Lasting faults bring it forward.
-func (m *Machine) limit() time.Time {
+func (m *Machine) limit(f Facts) time.Time {
 	b, limit := &m.backOff, m.Limit()
-	short := m.call.Deadline.IsZero() && (!m.seat.held || m.call.Recall && !m.seat.running) || m.reason.Cause == Untrusted
+	short := m.call.Deadline.IsZero() && (!m.seat.held || m.seat.recalled) || m.reason.Cause == Untrusted
 	// The phone is not known to be offline while a request has yet to fail. But with no route to its server, one on a kept TCP connection only goes silent.
 	pending := slices.ContainsFunc(m.requests.open, func(r *request) bool { return !r.doubted || !r.noRoute })
 	short = short && (b.lastingAs != Offline || !pending)
-	if end := b.lasting.Add(shortPatience); short && !b.lasting.IsZero() && end.Before(limit) {
+	end := b.lasting.Add(shortPatience)
+	if stopped := f.Paid.Add(timing.ReaderWait); b.lastingAs == Offline && end.Before(stopped) {
+		end = stopped // The signal may come back while the node still runs the answer.
+	}
+	if short && !b.lasting.IsZero() && end.Before(limit) {
 		return end
 	}
 	return limit
 }
 
-func (m *Machine) outOfPatience(now time.Time) bool {
+func (m *Machine) outOfPatience(now time.Time, f Facts) bool {
 	tries := m.backOff.failures + m.requests.silences
-	return !now.Before(m.limit()) || m.call.Goal != Answer && tries > 2*fewTries
+	return !now.Before(m.limit(f)) || m.call.Goal != Answer && tries > 2*fewTries
 }

@@ -25,6 +25,7 @@ const (
 	NotHeld     // the seat does not have the answer
 	PartMissing // the seat has the question, and waits for its part
 	Engine      // the seat opened the question and failed on it
+	Nameless    // the seat's answer does not show which release has written it
 )
 
 // A Fault is the failure of an action or a request.
@@ -42,8 +43,8 @@ type Fault struct {
 	NoRoute, Unreached bool
 	// Starting says that a gateway had no bundle and blamed no seat, as in a cold start of the fleet.
 	Starting bool
-	// Spent says that a gateway may have spent the token before it refused.
-	Spent bool
+	// ByGateway says that a gateway refused a message inside Oblivious HTTP, and Spent that it may have spent the token before.
+	ByGateway, Spent bool
 	// Replaced says that the request's connection proved useless, and not its server. ByTCP adds that the network is unfit for QUIC.
 	Replaced, ByTCP bool
 	// Expired says that the token's key has ended, which the question's view may not show yet.

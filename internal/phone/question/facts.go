@@ -27,8 +27,6 @@ type Call struct {
 	Linger time.Duration
 	// Size is that of the body, and PartSize that of the stretch of it that could travel ahead, if any.
 	Size, PartSize int
-	// Recall says that a seat holds the answer of an earlier call, and that this one may only resume it.
-	Recall bool
 	// NewView asks for a view from the network, however recent the device's is.
 	NewView bool
 	// Admission asks for the same before a draw, so that overloaded relays can refuse a question that has no seat yet.
@@ -40,12 +38,15 @@ type Call struct {
 // Facts are what the device knows at one moment. Other questions change them too.
 type Facts struct {
 	View View
+	Gate Gate
+	// Paid is when the first envelope left that may have started an answer at the question's seat, or zero.
+	Paid time.Time
 	// Sources are the servers that may be asked for a view. They are needed only while it is doubtful.
 	Sources []string
 	// Relays is the number of the relays.
 	Relays int
-	// Elsewhere says that another region could serve the call.
-	Elsewhere bool
+	// Elsewhere says that another region could serve the call, and RegionLost that the device has lost the call's own.
+	Elsewhere, RegionLost bool
 	// Redraws is the number of moves that the budget would pay for.
 	Redraws int
 	// EmptyWallet says that a token would have to come from an issuer. FirstContact says that the device has never
@@ -65,6 +66,17 @@ type Facts struct {
 	// Waiting is the number of the device's other questions that are backing off.
 	Waiting int
 }
+
+// A Gate says whether the bytes that the question has sealed to its seat may leave the device.
+type Gate uint8
+
+// The states of the gate.
+const (
+	Open    Gate = iota
+	Closing      // they may, and an upload should ask for a newer view now
+	Shut         // not until there is one
+	Revoked      // never, since a revoked release could read them
+)
 
 // View describes the newest view that a question has.
 type View struct {

@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A seat is left after this many refusals in a row, each through another relay: one gateway may be cut off from
-	// a healthy seat. One more is needed once the answer has started, since leaving wastes it.
+	// A seat that holds no answer is left after this many refusals in a row, each through another relay:
+	// one gateway may be cut off from a healthy seat.
 	deadStrikes = 2
-	// Only time tells a starved seat from a dead one. So where a wrong move would cost much, a listed seat must also have been
-	// out of reach for slowSeatWait: if it has written part of the answer, or the device has scarceRedraws or fewer.
+	// Only time tells a starved seat from a dead one. So if the device has scarceRedraws or fewer, a listed seat
+	// must also have been out of reach for slowSeatWait.
 	slowSeatWait, slowSeatPoll = time.Second, 300 * time.Millisecond
 	scarceRedraws              = 2
 	// deadMoves is how many dead seats in a row a question leaves before it waits for the manifest to drop the rest.
@@ -140,7 +140,7 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		if m.missHistory() {
 			return
 		}
-		if m.seat.part.stored = false; m.seat.held && !m.resumable(now) && m.requests.uploading() {
+		if m.seat.part.stored = false; m.seat.held && !m.resumable(now, f) && m.requests.uploading() {
 			m.backOff.progress = now.Add(-timing.ReaderWait) // The node still has the question, and needs no hurried resumes while it waits.
 		}
 		for _, other := range m.requests.open {
@@ -155,6 +155,8 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 		m.failPart(now, f, r, fault)
 	case Engine:
 		m.failEngine(fault)
+	case Nameless:
+		m.lose(fault, true)
 	default:
 		m.failPath(now, f, r, fault)
 	}
@@ -164,11 +166,15 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 func (m *Machine) failPath(now time.Time, f Facts, r *request, fault Fault) {
 	m.requests.shun(r.relay)
 	m.poll.miss(r, true)
-	if !r.doubted || r.excused {
+	// A node bounds how often its answer is fetched again. That says nothing against the region.
+	if (!r.doubted || r.excused) && (!m.seat.held || !fault.ByGateway || fault.Cause != Overloaded) {
 		m.seat.misses++
 	}
 	if fault.Cause == OldView {
 		m.wantView = true
+	}
+	if fault.Cause == Offline && r.doubted && !fault.NoRoute {
+		fault.Lasting = false // A phone with no signal fails at once. This may be a dial from its last address.
 	}
 	// A request that another has replaced fails when the node lets it go, which is no news.
 	replaced := r.id != 0 && m.requests.alive(r.need) && !r.badView
@@ -204,7 +210,7 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 		// The bad bundle came through the relay that served the question last.
 		m.requests.shun(m.requests.relay)
 	case f.View.Age > newsAge && !f.View.Bars && !m.seat.lookedUp && !r.stock && m.call.Goal == Answer:
-		m.lookUp(now, r.relay)
+		m.lookUp(now, f, r.relay)
 		return
 	default:
 		m.noteRefuser(now, f, r.relay)
@@ -220,24 +226,21 @@ func (m *Machine) failSeat(now time.Time, f Facts, r *request, fault Fault) {
 	}
 	m.strike(now)
 
-	needed := deadStrikes
-	if m.seat.held {
-		needed++
-	} else {
+	if m.waitForAnswer(now, f, fault) {
+		return
+	}
+	if !m.seat.held {
 		// Asking for the bundle again tries the seat through another gateway, and costs no upload.
 		m.takeBundle(nil)
 	}
 	switch {
 	case m.delivered:
-		m.waitForAnswer(now, f, fault)
-	case m.seat.strikes < needed && !f.View.Bars:
+		m.giveUp()
+	case m.seat.strikes < deadStrikes && !f.View.Bars:
 		m.backOff.count(now, fault)
-	case (m.seat.running || 0 < f.Redraws && f.Redraws <= scarceRedraws) && !f.View.Bars && now.Sub(m.seat.struck) < slowSeatWait:
+	case 0 < f.Redraws && f.Redraws <= scarceRedraws && !f.View.Bars && now.Sub(m.seat.struck) < slowSeatWait:
 		m.backOff.count(now, fault)
-		if m.seat.held {
-			f.Waiting = 0 // Other questions must not keep a reader from its node.
-		}
-		m.sleep(now, f, m.jitter(slowSeatPoll))
+		m.sleep(now, f, m.call.around(slowSeatPoll))
 	case m.amongTheDead(now):
 		m.seat.misses++ // The whole pool may be dead.
 		m.leave(1)
@@ -257,15 +260,14 @@ func (m *Machine) strike(now time.Time) {
 
 // lookUp has the seat tried once more through the same relay, this time with a view. If that has the seat out,
 // no other gateway need be asked, and the relays that outlive a zone are spared a handshake for each of its questions.
-func (m *Machine) lookUp(now time.Time, relay string) {
+func (m *Machine) lookUp(now time.Time, f Facts, relay string) {
 	m.seat.lookedUp = true
 	m.requests.prefer(relay)
-	if !m.seat.held {
+	if m.heldSince(f).IsZero() {
 		m.takeBundle(nil)
-	}
-	if m.delivered {
-		// This question cannot start again, so it loses little by giving the manifest time.
-		m.backOff.until = now.Add(m.jitter(nextResume))
+	} else {
+		// The question waits for its answer anyway, so it loses little by giving the manifest time.
+		m.backOff.until = now.Add(m.call.around(nextResume))
 	}
 }
 
@@ -356,7 +358,7 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 	// there is time, one for each key, since a break beside a stopped shard brings two. So does the last attempt.
 	// A gateway that says "expired" has seen the new key, so the question's view soon will.
 	keyIsDue := fault.Cause == Shard || fault.Expired && now.Sub(m.expiredAt) < 2*timing.ViewLag
-	awaitsKey := (left == 1 || left > 1 && m.tokens == maxTokens-2) && keyIsDue && !fault.Superseded && m.limit().Sub(now) > admitBy
+	awaitsKey := (left == 1 || left > 1 && m.tokens == maxTokens-2) && keyIsDue && !fault.Superseded && m.limit(f).Sub(now) > admitBy
 	if !m.seat.sealed || m.seat.held || awaitsKey || fault.Cause == Shard && left == 0 {
 		misses := m.seat.misses
 		if m.failPath(now, f, r, fault); !m.seat.held && now.Sub(m.backOff.progress) < timing.NewTokenKey {
@@ -396,8 +398,8 @@ func (m *Machine) failHeld(now time.Time, f Facts, r *request, fault Fault) {
 	switch {
 	case !m.seat.held:
 		m.failPath(now, f, r, fault)
-	case m.delivered && m.seat.strikes < max(deadStrikes, min(f.Relays, maxSearch)):
-		// One gateway's word does not end an answer that the user is reading. One that has just started knows
+	case m.seat.strikes < max(deadStrikes, min(f.Relays, maxSearch)):
+		// One gateway's word does not end an answer. One that has just started knows
 		// only the seat's present node, and not the one that has vacated it.
 		m.requests.shun(r.relay)
 		m.reason.note(fault)
@@ -423,8 +425,8 @@ func (m *Machine) failEngine(fault Fault) {
 // failPart sends a part again if an envelope counts on it. Otherwise it is dropped, and the next seal decides how the body goes.
 func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 	counted := m.seat.sealed || m.seat.held
-	if m.requests.alive(Part) {
-		// Another copy is on its way. A message that came before it waits a little, and is sent again.
+	if m.requests.alive(Part) || counted && f.Gate >= Shut {
+		// Another copy is on its way, or must wait for a view. A message that came before it waits a little, and is sent again.
 		if r.need == Message {
 			m.pause(now, f, r.relay, fault)
 		}
@@ -441,7 +443,7 @@ func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 		// No server may make the question stay away until its node has dropped the envelope.
 		m.seat.part.failures = maxPartFailures
 		m.requests.shun(r.relay)
-		m.sleep(now, f, m.jitter(seatPause))
+		m.sleep(now, f, m.call.around(seatPause))
 	case m.seat.part.failures > maxPartFailures:
 		m.dropPart()
 		m.lose(fault, false) // The node lets the whole question take the waiting one's place.
@@ -460,7 +462,7 @@ func (m *Machine) lose(fault Fault, newSecret bool) {
 	}
 	m.drop(func(r *request) bool { return r.need == Message })
 	m.queue = append(m.queue, Restart{NewSecret: newSecret})
-	m.seat.held, m.seat.running = false, false
+	m.seat.held, m.seat.recalled, m.seat.running = false, false, false
 	m.seat.strikes = 0
 	// The node forgets a part once its question has run.
 	m.seat.part.stored = m.seat.part.stored && fault.Cause == NotHeld

@@ -39,8 +39,8 @@ type chaos struct {
 	dice *rand.Rand
 	open map[ID]Send
 
-	sends, tokensTaken           int
-	hasSeat, checked, appHasPart bool
+	sends, tokensTaken  int
+	hasSeat, appHasPart bool
 }
 
 func (c *chaos) chance(n int) bool { return c.dice.IntN(n) == 0 }
@@ -66,14 +66,13 @@ func (c *chaos) step() (done bool) {
 		if c.chance(8) {
 			c.Failed(c.now, facts, 0, faultOf(args{"seat"}))
 		} else if c.chance(8) {
-			c.HistoryLost(c.dice.IntN(2) * c.call.PartSize)
+			c.Divided(nil, c.dice.IntN(2)*c.call.PartSize)
 			c.Admitted(true)
 		} else {
 			c.Admitted(false)
 		}
 	case Seal:
-		c.require(!c.appHasPart && c.Attempts() <= 4 && (a.Again || c.Attempts() < 4), "a seal after delivery, or one too many")
-		c.checked = true
+		c.require(!c.appHasPart && c.Attempts() < 4, "a seal after delivery, or one too many")
 		c.Sealed()
 	case Restart:
 		c.require(!c.appHasPart, "a restart after delivery")
@@ -106,8 +105,7 @@ func (c *chaos) seatAnew() {
 
 func (c *chaos) check(s Send, v View) {
 	if s.Need == Message && !s.Bare {
-		c.require(c.checked && v.Proven && !v.Bars && v.Age <= timing.SealAge, "an envelope left unchecked, or under a view that forbids it")
-		c.checked = false
+		c.require(v.Proven && !v.Bars && v.Age <= timing.SealAge, "an envelope left under a view that forbids it")
 	}
 	c.sends++
 	c.open[s.ID] = s

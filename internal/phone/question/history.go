@@ -16,10 +16,10 @@ type historyState struct {
 	uploadUntil time.Time
 }
 
-// HistoryLost reports that the seat has another node than the one that kept the history.
-// partSize, if it is not zero, is that of a stretch of the body which takes the place of any part so far.
-func (m *Machine) HistoryLost(partSize int) {
-	m.seat.history = historyState{}
+// Divided reports that the body is divided anew, as when the seat has another node than the one that kept the history.
+// history is as in Seating. partSize, if it is not zero, is that of a stretch of the body which takes the place of any part so far.
+func (m *Machine) Divided(history []int, partSize int) {
+	m.seat.history = historyState{sizes: history}
 	m.drop(func(r *request) bool { return r.need == Part && (r.history > 0 || partSize > 0) })
 	if partSize > 0 {
 		m.call.PartSize, m.seat.part = partSize, partState{}

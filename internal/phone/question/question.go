@@ -68,22 +68,22 @@ type Machine struct {
 
 // seat is all that a question forgets when it moves.
 type seat struct {
-	bundle   []byte // nil until one has come
-	cached   bool   // it came before this call, so it may simply have expired
-	admitted bool   // it is verified
-	askRoom  bool   // as in its Seating
-	retry    bool   // likewise
-	rekeys   int
+	bundle            []byte // nil until one has come
+	cached            bool   // it came before this call, so it may simply have expired
+	admitted          bool   // it is verified
+	askRoom           bool   // as in its Seating
+	retry, unanswered bool   // likewise
+	rekeys            int
 
-	sealed  bool // there is an envelope that later messages repeat
-	checked bool // its recipient has been verified again since the last message
-	raced   bool // a copy of the message has lost the token to another
+	sealed bool // there is an envelope that later messages repeat
+	raced  bool // a copy of the message has lost the token to another
 	// doubled is when a refusal first showed that a copy whose connection was replaced may have won the token, or zero.
 	doubled  time.Time
 	replaced bool // that has just happened to a message
-	// held says that a chunk of the answer has come. Messages then carry no envelope and need no view.
-	held    bool
-	running bool // content of the answer has come too
+	// held says that a chunk of the answer has come, or with recalled that an earlier call has asked for it.
+	// Messages then carry no envelope and need no view.
+	held, recalled bool
+	running        bool // content of the answer has come too
 
 	part    partState
 	history historyState
@@ -127,13 +127,8 @@ func New(call Call, now time.Time) *Machine {
 		call.MaxAttempts = defaultAttempts
 	}
 	m := &Machine{call: call, wantView: call.NewView || call.Admission}
-	m.backOff.progress, m.seated, m.seat.held = now, call.Recall, call.Recall
+	m.backOff.progress = now
 	return m
-}
-
-// Lost reports whether a Recall would have to start its question again, or leave its seat.
-func (m *Machine) Lost() bool {
-	return m.call.Recall && !m.delivered && (!m.seat.held || m.seat.leaving)
 }
 
 // Next returns what the driver must do now.
@@ -162,18 +157,21 @@ func (m *Machine) Next(now time.Time, f Facts) Action {
 
 // plan returns the next step on the way to the goal, or nil if it has queued some.
 func (m *Machine) plan(now time.Time, f Facts) Action {
-	settle := m.poll.settle(now, f)
+	settle, expects := m.poll.settle(now, f), m.expectsAnswer(now, f)
+	_, owed := m.owedPart()
+	// An upload can outlast the view that it began under, so the question gets the next one meanwhile.
+	renews := f.Gate >= Closing && f.Gate != Revoked && (owed || m.requests.sending(now))
 	switch {
-	case m.Lost():
-		return m.giveUp()
+	case m.obeyGate(f):
+		return nil
 	case now.Before(m.backOff.until):
 		return Wait{Until: m.backOff.until, BackingOff: true}
 	case m.partIsDue(f):
 		history, _ := m.owedPart()
 		return m.send(now, f, Send{Need: Part, History: history})
-	case m.expectsAnswer(f):
+	case expects && !renews:
 		return m.await(now, f)
-	case m.seat.held && !m.seat.leaving:
+	case !expects && m.resumes(now, f):
 		return m.resume(now, f)
 	case m.call.Goal == Issue:
 		return m.need(now, f, Send{Need: Issuer})
@@ -184,8 +182,10 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 		return m.await(now, f)
 	case m.poll.wantsGateway(now, f):
 		return m.askGateway(now, f)
+	case expects, m.call.Goal == Refresh && !m.proven(f, timing.DrawAge):
+		return m.fetchView(now, f)
 	case m.call.Goal == Refresh:
-		return m.planRefresh(now, f)
+		return m.finish(nil)
 	case m.issuerFirst(f) && !m.seat.leaving && (!f.View.Bars || !f.View.Leaves):
 		return m.planIssuer(now, f)
 	case m.wantsRoom(f):
@@ -200,18 +200,26 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 	}
 }
 
-// expectsAnswer reports whether a message is worth waiting for. An older copy is not, once the question
-// is leaving a seat that the manifest has out.
-func (m *Machine) expectsAnswer(f Facts) bool {
+// expectsAnswer reports whether a message is worth waiting for. None is at a seat that the manifest has out,
+// once the question is leaving it, or has waited in vain for its first chunk.
+func (m *Machine) expectsAnswer(now time.Time, f Facts) bool {
 	underWay := m.requests.alive(Message) || m.behindPart() && m.requests.has(Message)
-	return underWay && (!m.seat.leaving || !f.View.Bars)
+	inVain := !m.seat.held && !f.Paid.IsZero() && !now.Before(m.lostAt(f))
+	return underWay && (!f.View.Bars || !m.seat.leaving && !inVain)
 }
 
-func (m *Machine) planRefresh(now time.Time, f Facts) Action {
-	if !m.proven(f, timing.DrawAge) {
-		return m.fetchView(now, f)
+// obeyGate ends the uploads that may not go on, and reports whether that has queued an action.
+func (m *Machine) obeyGate(f Facts) bool {
+	switch _, owed := m.owedPart(); {
+	case f.Gate == Revoked && (owed || !m.seat.held):
+		m.dropPart()
+		m.seat.part = partState{}
+		m.takeBundle(nil)
+		m.lose(Fault{Cause: Seat, Err: ErrBarred}, true)
+	case f.Gate >= Shut:
+		m.drop(func(r *request) bool { return r.need == Part || r.size > apartSize && r.answered.IsZero() })
 	}
-	return m.finish(nil)
+	return len(m.queue) > 0
 }
 
 // issuerFirst reports whether the question must have its token before it names a seat. The issuer knows the account,
@@ -296,8 +304,6 @@ func (m *Machine) planSeat(now time.Time, f Facts) Action {
 		return m.finish(nil)
 	case !m.seat.sealed:
 		return m.seal(now, f)
-	case !m.seat.checked:
-		return Seal{Again: true}
 	}
 	return m.send(now, f, Send{
 		Need:  Message,
@@ -313,7 +319,7 @@ func (m *Machine) takeToken(now time.Time, f Facts) Action {
 	if m.tokens == maxTokens || m.attempts == m.call.MaxAttempts {
 		return m.giveUpOnceQuiet(now, f)
 	}
-	if m.outOfPatience(now) {
+	if m.outOfPatience(now, f) {
 		return m.giveUp()
 	}
 	m.tokens++
@@ -342,15 +348,6 @@ func (m *Machine) giveUpOnceQuiet(now time.Time, f Facts) Action {
 		return m.giveUp()
 	}
 	return m.send(now, f, Send{Need: Message, Bare: true})
-}
-
-func (m *Machine) resume(now time.Time, f Facts) Action {
-	if m.wantView && !m.requests.bringsView() {
-		return m.fetchView(now, f) // The gateway's key may have ended. The resume does not wait for the view.
-	}
-	// Until the app has part of the answer, a view that has the seat out lets the question start again at once.
-	withView := m.seat.troubled() || m.requests.silences > 0 && !m.delivered && !f.Strained
-	return m.send(now, f, Send{Need: Message, Bare: true, WithView: withView && !f.View.Bars})
 }
 
 func (m *Machine) fetchView(now time.Time, f Facts) Action {
@@ -389,7 +386,7 @@ func (m *Machine) startsPart(f Facts) bool {
 // partIsDue reports whether a part must be sent that somebody is counting on.
 func (m *Machine) partIsDue(f Facts) bool {
 	switch _, owed := m.owedPart(); {
-	case !owed || m.seat.leaving || m.requests.alive(Part) || !f.View.Gateway || m.issuerFirst(f):
+	case !owed || m.seat.leaving || m.requests.alive(Part) || !f.View.Gateway || f.Gate >= Shut || m.issuerFirst(f):
 		return false
 	case m.seat.sealed || m.seat.held:
 		// The message goes first. Behind a long upload, it could come after the node has stopped waiting for a reader.

@@ -11,6 +11,8 @@ import (
 type Seating struct {
 	// Later says that the seat is that of the question's conversation, and Retry that the app has asked the question before.
 	Later, Retry bool
+	// Recalled says that the seat may hold an earlier call's answer to it. Unanswered says that the servers have failed its last try.
+	Recalled, Unanswered bool
 	// Daily says that it is its sender's seat for the day, which can be left only twice.
 	Daily bool
 	// Ahead says that it was drawn from an old view, so a new one must have the chance to veto it.
@@ -51,16 +53,16 @@ func (m *Machine) Seated(s Seating) {
 		m.room = granted
 	}
 	m.seat = seat{askRoom: s.AskRoom, retry: s.Retry, bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
-	m.seat.history.sizes = s.History
+	m.seat.history.sizes, m.seat.unanswered, m.seat.held, m.seat.recalled = s.History, s.Unanswered, s.Recalled, s.Recalled
 }
 
 // spacingPoll is how often a question that waits for a spaced draw looks whether an answer has ended the alarm.
 const spacingPoll = 500 * time.Millisecond
 
 // Spaced reports that no draw may be made for the given time. err is what the app is told if the call cannot wait.
-func (m *Machine) Spaced(now time.Time, wait time.Duration, err error) {
+func (m *Machine) Spaced(now time.Time, f Facts, wait time.Duration, err error) {
 	m.reason.note(Fault{Cause: Final, Err: err})
-	if m.call.Goal != Answer || wait >= m.limit().Sub(now) {
+	if m.call.Goal != Answer || wait >= m.limit(f).Sub(now) {
 		m.giveUp()
 		return
 	}
@@ -73,6 +75,8 @@ func (m *Machine) Admitted(newKey bool) {
 	m.catchUp()
 	if newKey {
 		m.endAttempt()
+	} else if m.seat.sealed {
+		m.Sealed()
 	}
 }
 
@@ -93,7 +97,6 @@ func (m *Machine) Sealed() {
 		m.attempts++
 	}
 	m.seat.sealed, m.room = true, granted
-	m.seat.checked = true
 	// A bundle that was refused before this one no longer shortens the wait, or explains a failure.
 	m.backOff.disprove(Seat)
 	if m.reason.Cause == Seat && m.reason.Lasting {
@@ -104,7 +107,6 @@ func (m *Machine) Sealed() {
 // endAttempt makes the next message need a new envelope, and a new token unless the present one is unspent.
 func (m *Machine) endAttempt() {
 	m.seat.sealed = false
-	m.seat.checked = false
 	m.seat.raced = false
 	m.seat.history.missed = false
 	m.seat.doubled, m.seat.replaced = time.Time{}, false
@@ -247,7 +249,7 @@ func (m *Machine) Chunk(now time.Time, id ID, delivered bool) {
 	// The node obeys only the newest message. So an older one is dead, and a newer one may yet take the answer over.
 	m.drop(func(other *request) bool { return other.id < id && other.need != Part })
 
-	m.seat.held = true
+	m.seat.held, m.seat.recalled = true, false
 	m.seat.strikes = 0
 	m.seat.misses = 0
 	m.seat.lookedUp = false

@@ -77,10 +77,10 @@ type requests struct {
 
 // send starts a request, unless the call has run out of patience.
 func (m *Machine) send(now time.Time, f Facts, s Send) Action {
-	if m.outOfPatience(now) {
+	rs := &m.requests
+	if forUpload := rs.uploading() && (s.Need == ViewOnly || s.Need == Opinion); !forUpload && m.outOfPatience(now, f) {
 		return m.giveUp()
 	}
-	rs := &m.requests
 	if free := rs.rested.Add(-burst * timing.RequestGap); now.Before(free) {
 		return Wait{Until: free}
 	}
@@ -91,13 +91,13 @@ func (m *Machine) send(now time.Time, f Facts, s Send) Action {
 	}
 	rs.rested = now.Add(max(rs.rested.Sub(now), 0) + timing.RequestGap)
 	rs.last++
-	s.Ack = (s.Need == Message && !s.Bare || s.Need == Issuer) && !m.wary(f) && !f.NoAcks
+	s.Ack = (s.Need == Message && !s.Bare || s.Need == Issuer) && !rs.wary(f) && !f.NoAcks
 	r := &request{id: rs.last, need: s.Need, history: s.History, ack: s.Ack, withView: s.WithView, doublings: rs.silences, sent: now, heard: now, moved: now}
 	if s.Need == Part || s.Need == Issuer || s.Need == Message && !s.Bare {
 		r.size = m.uploadSize(s)
 	}
 	if s.Need == Message {
-		m.seat.checked, m.seat.replaced, r.replaces = false, false, m.seat.replaced
+		m.seat.replaced, r.replaces = false, m.seat.replaced
 	}
 	r.silence = rs.silence(now, s.Need)
 	r.early = 0 < r.silence && r.silence < refusal.EarlyFor && s.Need != Issuer && !m.seat.held
@@ -241,6 +241,13 @@ func (rs *requests) hear(r *request, now time.Time) {
 func (rs *requests) uploading() bool {
 	return slices.ContainsFunc(rs.open, func(r *request) bool {
 		return r.size > apartSize && r.answered.IsZero() && !r.doubted && (r.acknowledged || r.stock)
+	})
+}
+
+// sending reports whether an envelope may still be on its way up. One of middling size is, if it has taken a while.
+func (rs *requests) sending(now time.Time) bool {
+	return slices.ContainsFunc(rs.open, func(r *request) bool {
+		return r.answered.IsZero() && !r.doubted && (r.size > apartSize || r.size > earlySize && now.Sub(r.sent) >= firstResume)
 	})
 }
 

@@ -162,7 +162,7 @@ func (w *world) report(verb string, a args) {
 		}
 		w.Seated(s)
 	case "history-lost":
-		w.HistoryLost(a.number("part"))
+		w.Divided(nil, a.number("part"))
 	case "stuck":
 		w.Stuck(w.now, w.present())
 	case "admitted":
@@ -172,11 +172,8 @@ func (w *world) report(verb string, a args) {
 	case "sealed":
 		w.Sealed()
 	case "ready": // stands for the steps from a seat with its bundle to an envelope
-		for range 3 {
+		for !w.seat.sealed || !w.seat.admitted {
 			w.perform(w.Next(w.now, w.present()))
-			if w.seat.checked {
-				return
-			}
 		}
 	default:
 		w.reportRequest(verb, a)
@@ -274,7 +271,7 @@ func (w *world) next() string {
 	case Move:
 		return fmt.Sprintf("move keeping %d", a.Reserve)
 	case Seal:
-		return "seal" + flags(map[string]bool{"again": a.Again, "without-part": a.WithPart, "without-history": a.WithHistory})
+		return "seal" + flags(map[string]bool{"without-part": a.WithPart, "without-history": a.WithHistory})
 	case Restart:
 		return "restart" + flags(map[string]bool{"new-secret": a.NewSecret})
 	case Settle:

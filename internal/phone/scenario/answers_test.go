@@ -239,7 +239,8 @@ func TestARecallLeavesADeadSeat(t *testing.T) {
 			}
 		})
 		p.restart()
-		within(t, 3*time.Second, func() { askNamed(t, p.Client, "a", "q", "2") })
+		within(t, timing.ReaderWait+3*time.Second, func() { askNamed(t, p.Client, "a", "q", "2") }) // The node may only have paused.
+		p.wantRedraws(1)
 	})
 }
 

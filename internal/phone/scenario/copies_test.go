@@ -35,6 +35,9 @@ func TestUnsteadyRelaysCostOnlyTime(t *testing.T) {
 			return dice.IntN(n)
 		}
 		overLink(f, func(req *http.Request) (*http.Response, error) {
+			if err := receive(req); err != nil {
+				return nil, err
+			}
 			if !isMessage(req) {
 				return nil, nil
 			}

@@ -23,6 +23,9 @@ import (
 // door has a relay refuse a request in one of the ways of an overload, lose its connection, or pass it on. Each may come late enough
 // for the phone to have sent a copy.
 func (s *saboteur) door(req *http.Request) (*http.Response, error) {
+	if err := receive(req); err != nil {
+		return nil, err
+	}
 	how := s.pick(10)
 	if err := sleep.For(req.Context(), []time.Duration{0, 0, 100, 200, 400, 1500}[s.pick(6)]*time.Millisecond); err != nil {
 		return nil, err

@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -231,6 +233,16 @@ func isMessage(req *http.Request) bool { return req.Header.Get("Incremental") !=
 // showView has every relay send one view.
 func showView(f *fabrictest.Fabric, v *view.View) {
 	f.Views = func(string, uint64) ([]byte, int) { return prover.Marshal(v), 0 }
+}
+
+// receive takes a request's body from the phone, as a relay does whatever it says next. A token that nobody has read goes back to the wallet.
+func receive(req *http.Request) error {
+	if req.Body == nil {
+		return nil
+	}
+	body, err := io.ReadAll(req.Body)
+	req.Body = io.NopCloser(bytes.NewReader(body))
+	return err
 }
 
 func hang(req *http.Request) (*http.Response, error) {

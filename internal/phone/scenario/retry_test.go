@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/timing"
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
@@ -178,7 +179,7 @@ func TestFaultsOfTheSeatCostOneRedraw(t *testing.T) {
 				}
 				return nil
 			}
-		}, 3 * time.Second},
+		}, timing.ReaderWait}, // The silent gateway may have spent the token, so the node may hold an answer.
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {

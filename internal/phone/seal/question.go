@@ -207,7 +207,12 @@ func (q *Question) Take(c Chunk) bool {
 
 // Believes reports whether a refusal of m says something about the present: m is the
 // newest message, and no chunk has been taken since it was made.
-func (q *Question) Believes(m *Message) bool { return m.Counter == q.counter && m.Offset == q.offset }
+func (q *Question) Believes(m *Message) bool {
+	return q.Made(m) && m.Counter == q.counter && m.Offset == q.offset
+}
+
+// Made reports whether m is one of the question's messages, and not one under an earlier secret.
+func (q *Question) Made(m *Message) bool { return m.secret == &q.secret }
 
 // Restart forgets the chunks that were taken, so that the next answer is taken from its
 // start. The caller must have passed none of their content on.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net"
@@ -52,16 +53,19 @@ func (f *fleet) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 
+	if err := f.dial(c, slept, toIssuer); err != nil {
+		return nil, err
+	}
+	if req.Body != nil { // The client reads its clock for each piece, so no lock is held meanwhile.
+		body, err := io.ReadAll(req.Body)
+		if err != nil {
+			return nil, err
+		}
+		req = req.Clone(req.Context())
+		req.Body = io.NopCloser(bytes.NewReader(body))
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch {
-	case time.Now().Before(f.noSignal) || f.slept != slept:
-		return nil, &net.OpError{Op: "dial", Err: syscall.ENETUNREACH}
-	case c == refusing || c == issuersRefusing && toIssuer:
-		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
-	case c == resetting:
-		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNRESET}
-	}
 	if trace := httptrace.ContextClientTrace(req.Context()); trace != nil && trace.WroteHeaders != nil {
 		trace.WroteHeaders()
 	}
@@ -81,6 +85,21 @@ func (f *fleet) RoundTrip(req *http.Request) (*http.Response, error) {
 		return fabrictest.Reply(http.StatusOK, view.ContentType, f.view(must(strconv.ParseUint(req.FormValue("size"), 10, 64)))), nil
 	default:
 		return f.relay(req, region), nil
+	}
+}
+
+func (f *fleet) dial(c condition, slept time.Duration, toIssuer bool) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case time.Now().Before(f.noSignal) || f.slept != slept:
+		return &net.OpError{Op: "dial", Err: syscall.ENETUNREACH}
+	case c == refusing || c == issuersRefusing && toIssuer:
+		return &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	case c == resetting:
+		return &net.OpError{Op: "dial", Err: syscall.ECONNRESET}
+	default:
+		return nil
 	}
 }
 

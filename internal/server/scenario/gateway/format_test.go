@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/hpke"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -51,7 +52,8 @@ func TestVersion2AgainstThePhoneOfTheDocs(t *testing.T) {
 
 		nonce := first.got[1:17]
 		keys := must(hkdf.Expand(sha256.New, secret, "response"+string(nonce), 44))
-		want := slices.Concat([]byte{2}, nonce, lastChunk(keys, []byte("\x03\x40\xc8\x00\x08a photo?\x00\x00"), 256))
+		opened := "\x0cblindlot-key\x0b" + base64.RawURLEncoding.EncodeToString(keyID[:8])
+		want := slices.Concat([]byte{2}, nonce, lastChunk(keys, []byte("\x03\x40\xc8"+opened+"\x00\x08a photo?\x00\x00"), 256))
 		again := n.ask(resume(2, nonce))
 		if err := <-again.ended; err != nil || !slices.Equal(first.got, want) || !slices.Equal(again.got, want) {
 			t.Errorf("got %x, and then %x, %v; want %x", first.got, again.got, err, want)

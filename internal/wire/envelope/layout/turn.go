@@ -19,6 +19,8 @@ const (
 	LingerField  = FieldPrefix + "linger" // one byte of seconds
 	// KeptField is in a response. Its value is that of Kept.String.
 	KeptField = FieldPrefix + "kept"
+	// KeyField is in a response. It has the ID of the key with which the node opened the envelope.
+	KeyField = FieldPrefix + "key"
 )
 
 // SecretSize is the size of a Secret.
@@ -62,6 +64,11 @@ func (t Turn) AppendFields(dst framed.Fields) framed.Fields {
 // Linger returns the field which asks that the answer go on for so long without a reader.
 func Linger(d time.Duration) framed.Field {
 	return framed.Field{Name: LingerField, Value: fieldEncoding.EncodeToString([]byte{byte(d / time.Second)})}
+}
+
+// Opened returns the KeyField for a key's ID.
+func Opened(key [8]byte) framed.Field {
+	return framed.Field{Name: KeyField, Value: fieldEncoding.EncodeToString(key[:])}
 }
 
 // Named is the field which asks that the answer be kept for timing.NamedLife. The name itself stays on the device.
