@@ -11,13 +11,13 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// The last release knows no stand-ins. As a leader it would close the promised key's epoch, and later log a manifest that today's programs cannot read.
+// v0.6 knows no stand-ins. As a leader it would close the promised key's epoch, and later log a manifest that today's programs cannot read.
 func TestALogThatGoesBackDuringAStandInRefusesToLead(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds a release")
 	}
 	takeTurn(t)
-	old := buildCommit(t, lastRelease)
+	old := buildCommit(t, fifthRelease)
 	f := startOld(t, old, 2)
 	upgrade := func(roles ...mtls.Role) (names []string) {
 		for _, p := range f.processes(roles...) {
@@ -30,7 +30,7 @@ func TestALogThatGoesBackDuringAStandInRefusesToLead(t *testing.T) {
 	logs, stopped := upgrade(mtls.Log), []string{"ledger-0a", "ledger-0b"}
 	upgrade(mtls.Ledger, mtls.Issuer, mtls.Gateway)
 	f.kill(stopped...)
-	f.awaitTokenEpoch(3) // the last release has mapped epoch 2 to both shards
+	f.awaitTokenEpoch(3) // v0.6 has mapped epoch 2 to both shards
 	f.restart(stopped...)
 	w := f.wire()
 	spent := f.spendAll(w, 20)

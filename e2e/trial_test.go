@@ -11,7 +11,7 @@ import (
 
 func TestTheAppTeamSignsATrialThatReleasedProgramsSkip(t *testing.T) {
 	takeTurn(t)
-	old, f := buildCommit(t, lastRelease), startFleet(t, 6)
+	old, f := buildCommit(t, fifthRelease), startFleet(t, 6)
 	team, two, next := f.takeKeysOffline(), []int{1, 3}, f.publish(`{"slots": 5}`)
 	accept := func(changes ...string) string {
 		t.Helper()
@@ -36,7 +36,7 @@ func TestTheAppTeamSignsATrialThatReleasedProgramsSkip(t *testing.T) {
 	for _, args := range [][]string{{"ask", "q"}, {"monitor", "--once"}} {
 		cmd := exec.CommandContext(t.Context(), old, args[0], "--config", f.Device(), "--state", t.TempDir(), args[1])
 		if said, err := cmd.CombinedOutput(); err != nil {
-			t.Errorf("%s of %s: %v\n%s", args[0], lastRelease, err, said)
+			t.Errorf("%s of %s: %v\n%s", args[0], fifthRelease, err, said)
 		}
 	}
 	if ended := accept("--end-trial", next); strings.Contains(ended, "trial") {
@@ -46,7 +46,7 @@ func TestTheAppTeamSignsATrialThatReleasedProgramsSkip(t *testing.T) {
 
 func TestATrialWaitsForALeaderThatKeepsIt(t *testing.T) {
 	takeTurn(t)
-	f := startOld(t, buildCommit(t, lastRelease), 6)
+	f := startOld(t, buildCommit(t, fifthRelease), 6)
 	team, next := f.takeKeysOffline(), f.publish(`{"slots": 5}`)
 	eventually(t, func() error { return f.relaysHave(f.status().LogSize) })
 	proposal := team.draft([]int{1, 3}, "--add", next, "--trial", next, "--trial-seats", "0-1")

@@ -31,8 +31,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// Only the last release's servers run beside today's. The earlier ones lend their phones, and a node that must be refused.
-const firstRelease, thirdRelease, fourthRelease, lastRelease = "65151fa", "68e117b", "dd575e06", "3c689641"
+// The last release's servers run beside today's. The earlier ones lend their phones, their stored ledgers, and a node that must be refused.
+const firstRelease, thirdRelease, fourthRelease, fifthRelease, lastRelease = "65151fa", "68e117b", "dd575e06", "3c689641", "a3474708"
 
 // An overview is part of what "status --json" prints.
 type overview struct {
@@ -102,7 +102,7 @@ func TestAColdUpgradeKeepsEveryTokenAndOldPhones(t *testing.T) {
 		t.Skip("builds two releases")
 	}
 	takeTurn(t)
-	first, last := buildRelease(t), buildCommit(t, lastRelease)
+	first, last := buildRelease(t), buildCommit(t, fifthRelease)
 	f := startOld(t, last, 4)
 	stays, updates, w := f.phone(), f.phone(), f.wire()
 	ok(t, errors.Join(stays.askWith(first), updates.askWith(last)))
@@ -195,13 +195,13 @@ func (p *phone) keepAsking(t *testing.T, program string) (stop func()) {
 	return stop
 }
 
-// The steps of CHANGELOG.md, up to the platforms, which TestServersOfTwoReleasesRunOneFleet replaces.
+// The steps of CHANGELOG.md for v0.7, up to the platforms, which TestServersOfTwoReleasesRunOneFleet replaces.
 func TestAnUpgradeUnderLoadLosesNoTokenAndThenTrustsNoDisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds a release")
 	}
 	takeTurn(t)
-	old := buildCommit(t, lastRelease)
+	old := buildCommit(t, fifthRelease)
 	f := startOld(t, old, 2)
 	w := f.wire()
 	spent, unspent := w.spend(t), must(w.issuer.Mint(24))
@@ -247,10 +247,40 @@ func TestAnUpgradeUnderLoadLosesNoTokenAndThenTrustsNoDisk(t *testing.T) {
 	f.phone().ask()
 }
 
+// Each server stops by plan or by a kill, in turn, and returns on today's program.
+func TestAnUpgradeFromTheLastReleaseLosesNoTokenAndNoQuestion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds a release")
+	}
+	takeTurn(t)
+	old := buildCommit(t, lastRelease)
+	f := startOld(t, old, 2)
+	w := f.wire()
+	spent, unspent := w.spend(t), must(w.issuer.Mint(24))
+	stopRace, stopOld, stopNew := w.race(t), f.phone().keepAsking(t, old), f.phone().keepAsking(t, filepath.Join(bin, "blindlot"))
+	for _, role := range []mtls.Role{mtls.Log, mtls.Witness, mtls.Ledger, mtls.Issuer, mtls.Gateway, mtls.Relay} {
+		for i, p := range f.processes(role) {
+			ok(t, syscall.Kill(p.PID, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[i%2]))
+			eventually(t, func() error { return unless(!alive(p.PID), "%s is alive", p.Name) })
+			f.restart(p.Name)
+		}
+	}
+	stopOld()
+	stopNew()
+	raced := stopRace()
+	if len(raced) < 20 {
+		t.Errorf("only %d tokens were accepted during the upgrade", len(raced))
+	}
+	for _, tok := range unspent {
+		ok(t, w.ask(w.relay, w.seal(0, tok)))
+	}
+	w.wantSpent(t, slices.Concat(spent, raced, unspent))
+}
+
 // A fleet may still run a node that is older than its servers. Today's serve the last release's, and say why they refuse older ones.
 func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds three releases")
+		t.Skip("builds four releases")
 	}
 	t.Parallel()
 	for _, c := range []struct {
@@ -259,6 +289,7 @@ func TestServersSayWhichNodesAreTooOld(t *testing.T) {
 	}{
 		{firstRelease, false, true},
 		{fourthRelease, true, true},
+		{fifthRelease, true, false},
 		{lastRelease, true, false},
 	} {
 		t.Run(c.commit, func(t *testing.T) {
