@@ -76,7 +76,7 @@ func (e *Engine) send(ctx context.Context, j *job) error {
 	e.intake.enter(j)
 	err := j.try(ctx)
 	j.endedAt = time.Now()
-	crashed := errors.Is(err, faultBrokeOff) && ctx.Err() == nil && e.crashed(ctx, j.sentAt)
+	crashed := ctx.Err() == nil && e.crashed(ctx, j, err)
 	switch suspected := e.intake.leave(j, crashed); {
 	case suspected:
 		return errCrashed

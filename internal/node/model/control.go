@@ -109,23 +109,29 @@ func newEscaper(spellings []string) escaper {
 
 // controlTokensIn spells tokens, and returns those that the text is read as only when control tokens are looked for.
 func controlTokensIn(ctx context.Context, s *server, tokens []uint32) (text string, found []uint32, err error) {
-	var spelled struct {
-		Content string `json:"content"`
-	}
-	if err := s.fetch(ctx, "/detokenize", chat.Encode(map[string]any{"tokens": tokens}, 0), &spelled); err != nil {
+	if text, err = spellTokens(ctx, s, tokens); err != nil {
 		return "", nil, err
 	}
-	plain, err := tokenize(ctx, s, spelled.Content, false)
+	plain, err := tokenize(ctx, s, text, false)
 	if err != nil {
 		return "", nil, err
 	}
-	found, err = tokenize(ctx, s, spelled.Content, true)
+	found, err = tokenize(ctx, s, text, true)
 	slices.Sort(plain)
 	slices.Sort(found)
-	return spelled.Content, slices.DeleteFunc(slices.Compact(found), func(token uint32) bool {
+	return text, slices.DeleteFunc(slices.Compact(found), func(token uint32) bool {
 		_, isPlain := slices.BinarySearch(plain, token)
 		return isPlain
 	}), err
+}
+
+// spellTokens returns the text of some of llama.cpp's tokens.
+func spellTokens(ctx context.Context, s *server, tokens []uint32) (string, error) {
+	var spelled struct {
+		Content string `json:"content"`
+	}
+	err := s.fetch(ctx, "/detokenize", chat.Encode(map[string]any{"tokens": tokens}, 0), &spelled)
+	return spelled.Content, err
 }
 
 func tokenize(ctx context.Context, s *server, text string, withControl bool) ([]uint32, error) {

@@ -39,14 +39,14 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 	r.MaxTokens, r.MaxCompletionTokens, r.MinTokens, r.Stream = &t.limit, nil, min(r.MinTokens, t.limit), true
 
 	// pairResults joins a call's results, so it comes before each step that reads one as JSON.
-	steps := []func(*chat.Request, *terms) error{checkSchemas, refuseNUL, functionsAsTools, pairResults, refuseNesting, wrapCutCalls, narrowTools, oneConstraint, noteConstraints, onePenalty}
+	steps := []func(*chat.Request, *terms) error{checkSchemas, refuseNUL, functionsAsTools, pairResults, refuseNesting, wrapArguments, narrowTools, oneConstraint, noteConstraints, onePenalty}
 	if d.template != nil {
 		steps = append(steps, d.template.messages)
 	}
 	grammar := schema.NewGrammar()
 	switch {
 	case d.llama != nil:
-		steps = append(steps, dropEmptyPrefill, joinPrefill, d.llama.earlierCalls, d.llama.sampling, constraints(grammar, d.llama.calls), notePrefill)
+		steps = append(steps, dropEmptyPrefill, joinPrefill, d.llama.earlierCalls, refuseLongRuns, d.llama.sampling, constraints(grammar, d.llama.calls), notePrefill)
 	case d.vLLM != nil:
 		grammar.LeavesLengths = true
 		steps = append(steps, dropEmptyPrefill, joinPrefill, d.vLLM.prefill, d.vLLM.sampling, constraints(grammar, d.vLLM.calls), notePrefill)
@@ -57,10 +57,6 @@ func (d dialect) translate(r *chat.Request, maxTokens int) (*terms, error) {
 		}
 	}
 	return t, nil
-}
-
-func unsupported(field string) error {
-	return fmt.Errorf("this model server does not support %q", field)
 }
 
 // refuseNUL refuses U+0000 in whatever becomes the prompt. Servers that are written in C end the prompt there.
@@ -105,14 +101,22 @@ func functionsAsTools(r *chat.Request, t *terms) error {
 	return identifyFunctions(r.Messages)
 }
 
-// wrapCutCalls makes a text of an earlier call's arguments that are not JSON, as after Stop, since servers parse them.
-// To close them instead would show the model a dose of 1 where it had begun 100.
-func wrapCutCalls(r *chat.Request, _ *terms) error {
+// wrapArguments makes an object of each earlier call's arguments, since servers parse them, and vLLM drops any other value in silence.
+// Those that are not JSON, as after Stop, become a text. To close them instead would show the model a dose of 1 where it had begun 100.
+func wrapArguments(r *chat.Request, _ *terms) error {
 	for _, m := range r.Messages {
 		for i := range m.ToolCalls {
 			call := &m.ToolCalls[i].Function
-			if strings.TrimSpace(call.Arguments) != "" && !jsontext.Value(call.Arguments).IsValid(jsontext.AllowDuplicateNames(true)) {
+			switch value := jsontext.Value(call.Arguments); {
+			case strings.TrimSpace(call.Arguments) == "":
+			case !value.IsValid(jsontext.AllowDuplicateNames(true)):
 				call.Arguments = `{"unfinished_arguments":` + quoted(call.Arguments) + "}"
+			case !value.IsValid(): // A parser would keep only one value of a repeated name.
+				call.Arguments = `{"arguments":` + quoted(call.Arguments) + "}"
+			case value.Kind() == 'n':
+				call.Arguments = "{}"
+			case value.Kind() != '{':
+				call.Arguments = `{"arguments":` + call.Arguments + "}"
 			}
 		}
 	}

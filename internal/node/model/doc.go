@@ -13,7 +13,7 @@
 // A server lists its model as owned by "llamacpp", with the size of its vocabulary, or by "vllm". Unless vLLM only
 // embeds, its /tokenize must show no message that its chats lack. The node reads vLLM's control tokens from
 // tokenizer.json, tokenizer_config.json and special_tokens_map.json. It does not start if the server reports cached
-// tokens for a test question that allowed none.
+// tokens for a test question that allowed none, or if reasoning would reach apps as the answer.
 //
 // A configuration that passes launch.Model.Check must show all this in any fleet. One that fails it is served only if
 // the platform's trust root is marked for development, so an operator who forges that mark still needs a logged release
@@ -66,7 +66,8 @@
 //   - The server refuses that second test: model-failed.
 //   - The server stalls on a schema or tools; or reports an error in such an answer, or that it cannot parse what its
 //     model wrote, and then answers the test: model-failed.
-//   - The server crashes while it holds the question, before or after its first token: model-failed.
+//   - The server crashes while it holds the question, before or after its first token: model-failed. So it is if
+//     vLLM reports an error, and then that its engine is dead.
 //   - The server is killed: a failure, but model-failed before the first token with over 32 megapixels. Failing that,
 //     it is model-failed for each such question with a photo or recording if the kernel's count shows a kill for lack
 //     of memory. 30 s of sound count as about one megapixel.
@@ -98,5 +99,5 @@
 //   - A server fails a question before any output: the node tries one other server, which costs the phone no redraw. A
 //     question that has stalled, or may have crashed a server, goes to no other, and a kill counts as a crash.
 //   - Some servers are not ready a minute after the first: the node starts without them, and adds each when it is.
-//   - No server is left: the node ends.
+//   - No server is left that takes questions or has one open: the node ends.
 package model

@@ -7,10 +7,12 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -109,6 +111,12 @@ func (e *Engine) embeddingsJob(q *node.Question, a node.Answer) (*job, error) {
 		return nil, err
 	}
 	for i, text := range r.Input {
+		switch {
+		case e.contextTokens > 0 && utf8.RuneCountInString(text) > e.contextTokens*charactersPerToken:
+			return refusedJob(errContextExceeded), nil
+		case e.dialect.llama != nil && hasLongRun(text):
+			return nil, errLongRun(fmt.Sprintf("input[%d]", i))
+		}
 		r.Input[i] = e.dialect.escaper.text(text)
 	}
 	// The guard lets one piece run at a time, and only between chats. With a slot, those that wait for it would keep chats out.
@@ -117,12 +125,12 @@ func (e *Engine) embeddingsJob(q *node.Question, a node.Answer) (*job, error) {
 			return nil, err
 		}
 	}
-	j, all := &job{shape: shape{medium: vectorMedium}}, &embedded{request: r}
+	j, all := &job{shape: shape{medium: vectorMedium}}, &embedded{request: r, reserve: func(size int) error { return reserve(q, size) }}
 	// A second try goes on where the first has failed.
 	j.try = func(ctx context.Context) error {
-		for len(all.Data) < len(r.Input) {
+		for len(all.numbers) < len(r.Input) {
 			err := e.guard.alone(ctx, j.number, func(ctx context.Context) error {
-				for texts := range slices.Chunk(nextPiece(r.Input[len(all.Data):]), e.server.textsAtOnce()) {
+				for texts := range slices.Chunk(nextPiece(r.Input[len(all.numbers):]), e.server.textsAtOnce()) {
 					// The node does the encoding, since a server may pass over that field.
 					got, err := e.server.embed(ctx, &chat.Embeddings{Model: e.name(r.Model), Dimensions: r.Dimensions, EncodingFormat: "float", Input: texts})
 					if err == nil {
@@ -140,7 +148,7 @@ func (e *Engine) embeddingsJob(q *node.Question, a node.Answer) (*job, error) {
 		}
 		e.progressed(j)
 		a.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.JSONType}})
-		return a.Finish(chat.Encode(all.vectors, all.size))
+		return all.writeTo(a)
 	}
 	return j, nil
 }
@@ -156,15 +164,19 @@ func nextPiece(texts chat.Inputs) chat.Inputs {
 	return texts
 }
 
-// embedded holds the vectors that have come for a request, as its app wants them.
+// embedded holds the vectors that have come for a request. They take a third of what their JSON does, so that is made only as it is sent.
 type embedded struct {
 	request *chat.Embeddings
-	vectors
+	reserve func(size int) error
+	numbers [][]float32
+	// head is the answer without its vectors.
+	head vectors
+	// size is that of the vectors' JSON.
 	size int
 }
 
 func (e *embedded) add(piece *vectors) error {
-	const framing = 64
+	const framing, numberSize = 64, 4
 	for _, v := range piece.Data {
 		var numbers []float32
 		// llama.cpp writes null for what is not a number, which would be read as 0.
@@ -175,18 +187,47 @@ func (e *embedded) add(piece *vectors) error {
 		if asked := e.request.Dimensions; asked != 0 && asked != len(numbers) {
 			return problem.New(problem.Rejected, `this model's vectors have %d "dimensions", and its server makes no others`, len(numbers))
 		}
-		var spelled any = numbers
-		if e.request.EncodingFormat == "base64" {
-			spelled, _ = binary.Append(nil, binary.LittleEndian, numbers) // floats always encode
+		// The first vector shows what all will take, so a request that has no room learns that before most of its work.
+		if len(e.numbers) == 0 {
+			if err := e.reserve(min(len(e.request.Input)*len(numbers)*numberSize, maxWhole)); err != nil {
+				return err
+			}
 		}
-		encoded := bytes.Clone(chat.Encode(spelled, 0))
-		e.Data, e.size = append(e.Data, vector{Object: "embedding", Index: len(e.Data), Embedding: encoded}), e.size+framing+len(encoded)
+		e.numbers, e.size = append(e.numbers, slices.Clone(numbers)), e.size+framing+len(e.spell(numbers))
 		if e.size > maxWhole {
 			return problem.New(problem.Rejected, "the vectors would take over %d MiB: send fewer texts, or ask for base64", maxWhole>>20)
 		}
 	}
-	e.Object, e.Model = "list", piece.Model
-	e.Usage.PromptTokens += piece.Usage.PromptTokens
-	e.Usage.TotalTokens += piece.Usage.TotalTokens
+	e.head.Object, e.head.Model = "list", piece.Model
+	e.head.Usage.PromptTokens += piece.Usage.PromptTokens
+	e.head.Usage.TotalTokens += piece.Usage.TotalTokens
 	return nil
+}
+
+// spell returns a vector as the app wants it.
+func (e *embedded) spell(numbers []float32) jsontext.Value {
+	if e.request.EncodingFormat == "base64" {
+		packed, _ := binary.Append(nil, binary.LittleEndian, numbers) // floats always encode
+		return chat.Encode(packed, 0)
+	}
+	return chat.Encode(numbers, 0)
+}
+
+func (e *embedded) writeTo(a node.Answer) error {
+	const writeSize, list = 256 << 10, `"data":[`
+	before, after, _ := bytes.Cut(chat.Encode(e.head, 0), []byte(list))
+	out := slices.Concat(before, []byte(list))
+	for i, numbers := range e.numbers {
+		if len(out) >= writeSize {
+			if _, err := a.Write(out); err != nil {
+				return err
+			}
+			out = out[:0]
+		}
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = append(out, chat.Encode(vector{Object: "embedding", Index: i, Embedding: e.spell(numbers)}, 0)...)
+	}
+	return a.Finish(append(out, after...))
 }

@@ -201,3 +201,49 @@ func TestADecoderThatMayPoolAWholeTextGetsOneAtATime(t *testing.T) {
 		})
 	}
 }
+
+// largestWrite notes the most that an engine has written at once.
+type largestWrite struct {
+	recorded
+	most int
+}
+
+func (w *largestWrite) Finish(p []byte) error { _, err := w.Write(p); return err }
+func (w *largestWrite) Write(p []byte) (int, error) {
+	w.most = max(w.most, len(p))
+	return w.recorded.Write(p)
+}
+
+func TestVectorsAreReservedAtOnceAndSpelledAsTheyAreSent(t *testing.T) {
+	const texts, dimensions = 200, 1024
+	var reserved []int
+	piece := &vectors{Data: []vector{{Embedding: []byte("[" + strings.Repeat("0.123456,", dimensions-1) + "1]")}}}
+	all := &embedded{request: &chat.Embeddings{Input: make(chat.Inputs, texts)}, reserve: func(size int) error {
+		if reserved = append(reserved, size); len(reserved) == 1 {
+			return problem.Busy
+		}
+		return nil
+	}}
+	if err := all.add(piece); !errors.Is(err, problem.Busy) {
+		t.Errorf("with no room: %v", err)
+	}
+	for range texts {
+		all.add(piece)
+	}
+	var out largestWrite
+	var got vectors
+	if err := errors.Join(all.writeTo(&out), json.Unmarshal(out.Bytes(), &got)); err != nil || len(got.Data) != texts || got.Data[texts-1].Index != texts-1 {
+		t.Errorf("got %.100s, %v", out.String(), err)
+	}
+	if !slices.Equal(reserved[1:], []int{4 * texts * dimensions}) || out.most > out.Len()/4 {
+		t.Errorf("it reserved %d, and wrote %d bytes of %d at once", reserved, out.most, out.Len())
+	}
+}
+
+func TestVLLMsRefusalOfDimensionsNamesThem(t *testing.T) {
+	for _, said := range []string{"Model 'a' does not support Matryoshka embeddings", "Model 'a' only supports Matryoshka dimensions [64]"} {
+		if err := refusal(http.StatusBadRequest, []byte(said)); !strings.Contains(err.Error(), `"dimensions"`) {
+			t.Errorf("%s became %v", said, err)
+		}
+	}
+}

@@ -15,12 +15,44 @@ const (
 	bitmapDepth, bitmapCompression, bitmapMasks             = 28, 30, 54
 )
 
-// mayBeClear reports whether a picture has a place for transparency.
+// The places of a PNG's fields, and the flags of its colour type.
+const pngDepth, pngColourType, pngHasColour, pngHasAlpha = 24, 25, 2, 4
+
+// isDeepGrey reports whether a picture is a grey PNG of over 8 bits, as X-rays are.
+func isDeepGrey(p *photo.Photo) bool {
+	return p.Type == "image/png" && len(p.Data) > pngColourType && p.Data[pngDepth] > 8 && p.Data[pngColourType]&pngHasColour == 0
+}
+
+// isClearHEIF reports whether a HEIF or AVIF names a picture as another's transparency. Package photo has removed all other auxiliary pictures.
+func isClearHEIF(p *photo.Photo) bool {
+	return (p.Type == "image/heic" || p.Type == "image/avif") && bytes.Contains(p.Data, []byte("auxC\x00\x00\x00\x00urn:mpeg:"))
+}
+
+const webPAlpha = "ALPH"
+
+// webPChunks counts a WebP's chunks by name. One whose flags say that the picture has transparency counts as webPAlpha.
+func webPChunks(p *photo.Photo) map[string]int {
+	if p.Type != "image/webp" {
+		return nil
+	}
+	const fileHead, chunkHead, alphaFlag = 12, 8, 0x10
+	counts, flagsAt := map[string]int{}, map[string]int{"VP8X": 0, "VP8L": 4}
+	for rest := p.Data[fileHead:]; len(rest) >= chunkHead; {
+		name, size := string(rest[:4]), int(binary.LittleEndian.Uint32(rest[4:])) // Package photo has written both.
+		if at, has := flagsAt[name]; has && at < size && rest[chunkHead+at]&alphaFlag != 0 {
+			name = webPAlpha
+		}
+		counts[name]++
+		rest = rest[chunkHead+size+size%2:]
+	}
+	return counts
+}
+
+// mayBeClear reports whether a picture that the node can decode has a place for transparency.
 func mayBeClear(p *photo.Photo) bool {
 	switch p.Type {
 	case "image/png":
-		const colourTypeAt, hasAlpha = 25, 4
-		return len(p.Data) > colourTypeAt && p.Data[colourTypeAt]&hasAlpha != 0 || bytes.Contains(p.Data, []byte("tRNS"))
+		return len(p.Data) > pngColourType && p.Data[pngColourType]&pngHasAlpha != 0 || bytes.Contains(p.Data, []byte("tRNS"))
 	case "image/gif":
 		for rest, found := p.Data, true; found; {
 			_, rest, found = bytes.Cut(rest, []byte("\x21\xf9\x04")) // a graphic control, whose first flag says so

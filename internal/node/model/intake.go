@@ -19,6 +19,9 @@ var errCrashed = problem.New(problem.ModelFailed,
 // deathNotice is how long the platform takes to tell or end a node whose server was killed from outside.
 const deathNotice = 250 * time.Millisecond
 
+// vLLMOutlives is how often vLLM looks whether its engine has died, and ends if so. A new launch takes longer.
+const vLLMOutlives = 5 * time.Second
+
 // heavyPixels is more than a phone's usual photo has. Decoding so many takes memory that a server may not have.
 const heavyPixels = 32 << 20
 
@@ -32,6 +35,8 @@ type intake struct {
 	killed, forMemory bool
 	// judgedAt is set by the first question to see a crash, and suspects may stay empty. A question that was sent later has met another launch of the server.
 	judgedAt time.Time
+	// outlives is how long after its crash the server may still take questions, and fail them. Those are not the cause.
+	outlives time.Duration
 	suspects []*job
 }
 
@@ -53,7 +58,7 @@ func (in *intake) decoded(j *job) {
 func (in *intake) leave(j *job, crashed bool) (suspected bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if crashed && j.sentAt.After(in.judgedAt) {
+	if crashed && j.sentAt.After(in.judgedAt.Add(in.outlives)) {
 		in.judgedAt, in.suspects = time.Now(), in.suspect(j.endedAt)
 	}
 	in.jobs = slices.DeleteFunc(in.jobs, func(other *job) bool { return other == j })
@@ -85,11 +90,27 @@ func (e *Engine) ServerKilled(forMemory bool) {
 	e.intake.killed, e.intake.forMemory = true, forMemory
 }
 
-// crashed reports whether a server that dropped a connection has ended.
-func (e *Engine) crashed(ctx context.Context, sentAt time.Time) bool {
+// crashed reports whether the server has ended under a job, which has failed with err.
+// vLLM's model runs in a process of its own. If that dies, the first process lives on for some seconds, and gives each question an error.
+func (e *Engine) crashed(ctx context.Context, j *job, err error) bool {
+	if !errors.Is(err, faultBrokeOff) && (!e.server.isVLLM || !errors.Is(err, faultError)) {
+		return false
+	}
 	time.Sleep(deathNotice)
-	_, err := e.server.models(ctx)
-	return errors.Is(err, faultUnreachable) || e.relaunchedSince(sentAt)
+	return e.server.isDead(ctx) || e.relaunchedSince(j.sentAt)
+}
+
+// isDead reports whether the server has gone, or says that its engine has.
+func (s *server) isDead(ctx context.Context) bool {
+	if !s.isVLLM {
+		_, err := s.models(ctx)
+		return errors.Is(err, faultUnreachable)
+	}
+	c, err := s.call(ctx, "/health", nil)
+	if err == nil {
+		c.end()
+	}
+	return errors.Is(err, errUnavailable) || errors.Is(err, faultUnreachable) || errors.Is(err, faultBrokeOff)
 }
 
 // relaunchedSince reports whether the server has a newer socket. One of several servers is launched again too soon for its absence to show.

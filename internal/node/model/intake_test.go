@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"larchmere.example/blindlot/internal/testkit/known"
@@ -198,4 +199,36 @@ func TestKnownIssueACrashEndsQuestionsThatOnlyWaited(t *testing.T) {
 		t.Skip("expected to fail, and did: an innocent question got", innocent)
 	}
 	t.Error("the known issue is gone: the question got", innocent)
+}
+
+func TestTheDeathOfVLLMsEngineIsACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, s := new(vLLMStandIn), newStandIn(t)
+		var dead atomic.Bool
+		s.sick.Store(true)
+		s.owner, s.answer = "vllm", func(w http.ResponseWriter, r *http.Request, body string) {
+			switch {
+			case r.URL.Path == "/health" && dead.Load():
+				w.WriteHeader(http.StatusServiceUnavailable)
+			case strings.Contains(body, "poison") || dead.Load():
+				dead.Store(true)
+				w.WriteHeader(http.StatusInternalServerError)
+			default:
+				v.serve(w, r, body)
+			}
+		}
+		config := vLLMWith(t, oddTokenizer)
+		config.Args = append(config.Args, "--reasoning-parser=qwen3")
+		e, err := connect(t.Context(), config, 0, s.dial)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := put(t, e, askPath, "poison"); !errors.Is(err, errCrashed) {
+			t.Errorf("the question that it died under got %v", err)
+		}
+		time.Sleep(time.Second)
+		if _, err := put(t, e, askPath, "innocent"); !errors.Is(err, problem.EngineFailed) {
+			t.Errorf("a later question got %v", err)
+		}
+	})
 }

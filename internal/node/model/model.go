@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,13 +25,15 @@ type Engine struct {
 	socket    string      // its path, for one of several servers
 	names     []chat.Name // that the server lists
 	maxTokens int
-	dialect   dialect
-	easels    easels
-	guard     *cacheGuard
-	spare     spareSlot
-	tester    tester
-	tally     tally
-	intake    intake
+	// contextTokens is how many tokens a question may have, or 0 if a development fleet's stand-in does not say.
+	contextTokens int
+	dialect       dialect
+	easels        easels
+	guard         *cacheGuard
+	spare         spareSlot
+	tester        tester
+	tally         tally
+	intake        intake
 	// slots is set if llama.cpp keeps each chat's prompt for its next turn, and salted if vLLM does.
 	slots   *slotTable
 	salted  bool
@@ -106,13 +109,16 @@ func connect(ctx context.Context, config *launch.Model, slots int, dial dialFunc
 	if len(models) > 0 {
 		first = models[0]
 	}
-	e.server.contextTokens = first.ContextTokens
+	e.server.contextTokens, e.contextTokens = first.ContextTokens, cmp.Or(first.ContextTokens, first.Meta.ContextTokens)
 	if err := e.tester.start(ctx, &e.server, first, config); err != nil {
 		return nil, fmt.Errorf("the model server lists its models, but %w", err)
 	}
 	want, _ := config.Check() // zero for a development fleet's stand-in
 	if e.dialect, err = learnDialect(ctx, &e.server, first, config, e.tester.serves[textMedium]); err != nil {
 		return nil, err
+	}
+	if e.server.isVLLM {
+		e.intake.outlives = vLLMOutlives
 	}
 	if d := e.dialect.llama; d != nil {
 		d.heed(config)

@@ -153,10 +153,10 @@ func TestTheMockOfVLLMShowsToolsAndParts(t *testing.T) {
 func TestAMessageThatIsLeftOutOnlyUnderAnEffortOfReasoningIsCaught(t *testing.T) {
 	simulate(t, func(t *testing.T, s *standIn) {
 		s.server.isVLLM = true
-		for effort, thinks := range map[chat.Name]bool{"none": false, "high": true} {
+		for _, effort := range []chat.Name{"none", "low", "high"} {
 			s.answer = func(w http.ResponseWriter, r *http.Request, body string) {
 				shown := eachOnce
-				if strings.Contains(body, fmt.Sprintf(`"enable_thinking":%t`, thinks)) {
+				if strings.Contains(body, fmt.Sprintf(`"reasoning_effort":%q`, effort)) {
 					shown = allButSystem
 				}
 				servesPrompts(w, r.URL.Path, body, repeating(shown))

@@ -36,13 +36,16 @@ func (r *answerReader) read(each func(*chat.Completion) error) error {
 		return r.pass(each, err)
 	}
 	for unread := make([]byte, 0, readSize); ; {
-		if len(unread) >= maxEvent {
+		if len(unread) >= maxWhole { // One event may hold all the rest of an answer.
 			return r.ended(bufio.ErrTooLong)
 		}
 		unread = slices.Grow(unread, readSize/2)
 		r.beforeRead()
 		n, readErr := r.resp.Body.Read(unread[len(unread):cap(unread)])
-		rest, err := r.parseLines(unread[:len(unread)+n], readErr != nil)
+		if unread = unread[:len(unread)+n]; readErr == nil && bytes.IndexByte(unread[len(unread)-n:], '\n') < 0 {
+			continue
+		}
+		rest, err := r.parseLines(unread, readErr != nil)
 		if err := r.pass(each, err); err != nil || r.done {
 			return err
 		}
@@ -101,15 +104,19 @@ func (r *answerReader) parseEvent(data []byte, events int) error {
 	if reason == "abort" || reason == "error" {
 		return faultError
 	}
-	if hasTokens(event) {
-		event.Tokens = events
-	} else if reason == "" && len(logprobsIn(event)) == 0 && len(event.PromptProgress) == 0 && event.Usage == nil {
+	if !hasTokens(event) && reason == "" && len(logprobsIn(event)) == 0 && len(event.PromptProgress) == 0 && event.Usage == nil {
 		return nil // a server can keep a dead answer's connection alive for ever
 	}
 	if r.countsTokens && event.Usage == nil {
 		event.Usage = usageSoFar(data)
 	}
-	r.parsed, r.finished = append(r.parsed, event), r.finished || reason != ""
+	first := len(r.parsed)
+	r.parsed, r.finished = appendByToken(r.parsed, event), r.finished || reason != ""
+	for _, part := range r.parsed[first:] {
+		if hasTokens(part) {
+			part.Tokens = events
+		}
+	}
 	return nil
 }
 

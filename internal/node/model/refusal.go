@@ -53,7 +53,8 @@ var causes = []knownRefusal{
 	{regexp.MustCompile(`At most \d+ (image|audio)\(s\) may be provided`), refusedAs(`the question has more "image_url" or "input_audio" parts than the model server takes`)},
 	{regexp.MustCompile(`Failed to load image or audio file|cannot identify image file`), refusedAs("the model server cannot read a photo or recording in this format")},
 	{regexp.MustCompile(`requires --(enable-auto-tool-choice|tool-call-parser)`), refusedAs(`the model server was not started for "tools"`)},
-	{regexp.MustCompile(`does not support matryoshka`), refusedAs(`this model makes vectors of one size: leave out "dimensions"`)},
+	{regexp.MustCompile(`(?i)does not support matryoshka`), refusedAs(`this model makes vectors of one size: leave out "dimensions"`)},
+	{regexp.MustCompile(`(?i)only supports matryoshka`), refusedAs(`this model makes no vectors of that size: give other "dimensions", or none`)},
 }
 
 // refusal judges a status other than 200.
@@ -71,6 +72,8 @@ func refusal(status int, said []byte) error {
 		}
 	case http.StatusNotImplemented:
 		return refusedAs("the model does not serve this kind of request")
+	case http.StatusServiceUnavailable:
+		return errUnavailable
 	case http.StatusTooManyRequests:
 		return problem.New(problem.Busy, "the model server is full")
 	default:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/bits"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -156,7 +155,7 @@ func (rs *replicas) Yield(servers launch.Servers) {
 	}
 }
 
-// Watch implements node.Watcher. It has each dead server launched again, and returns once none is up.
+// Watch implements node.Watcher. It has each dead server launched again, and returns once none is in use.
 func (rs *replicas) Watch(ctx context.Context) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
@@ -169,7 +168,7 @@ func (rs *replicas) Watch(ctx context.Context) error {
 			for ctx.Err() == nil {
 				err := r.watch(ctx)
 				r.up.Store(false)
-				if err != nil && !slices.ContainsFunc(rs.all, func(other *replica) bool { return other.up.Load() && !other.asked.Load() }) {
+				if err != nil && !rs.inUse() {
 					end(err)
 				}
 				if err == nil || r.relaunch(ctx) == nil {
@@ -180,6 +179,16 @@ func (rs *replicas) Watch(ctx context.Context) error {
 	}
 	<-ctx.Done()
 	return context.Cause(ctx)
+}
+
+// inUse reports whether any server that is up takes questions, or still has some open though the platform has asked for it.
+func (rs *replicas) inUse() bool {
+	for i, r := range rs.all {
+		if r.up.Load() && (!r.asked.Load() || !rs.balancer.IsIdle(i)) {
+			return true
+		}
+	}
+	return false
 }
 
 // Answer implements node.Engine. A question that one server fails before any output, and that the phone would take to another seat,

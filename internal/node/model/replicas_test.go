@@ -254,3 +254,17 @@ func TestANodeStartsWithoutItsLateServersAndNeverYieldsItsLast(t *testing.T) {
 		s.want("121212", 3)
 	})
 }
+
+func TestACrashEndsNoNodeWhoseOtherServerIsFinishingAnAnswer(t *testing.T) {
+	simulateSeat(t, nil, func(t *testing.T, s *largeSeat) {
+		s.want("120120", 3)
+		go s.Answer(t.Context(), &node.Question{Method: "POST", Path: askPath, Body: []byte("q"), Chat: secretOf(1)}, &recorded{slow: 50 * time.Second})
+		synctest.Wait()
+		s.Yield(0b110)
+		s.ask(3, "poison")
+		s.ask(3, "q")
+		if time.Sleep(40 * time.Second); len(s.died) > 0 {
+			t.Errorf("the node has ended: %v", <-s.died)
+		}
+	})
+}

@@ -97,19 +97,36 @@ type wholeReply struct {
 	out node.Answer
 	// hasStops says that any token may end the answer, though the server goes on.
 	hasStops bool
+	// logprobs can take 2 KB a token, so they count against the question's memory. size is theirs.
+	question *node.Question
+	logprobs *chat.Logprobs
+	size     int
 }
 
-func (*wholeReply) add(chat.Choice, *ending) error { return nil }
+func (r *wholeReply) add(choice chat.Choice, _ *ending) error {
+	if choice.Logprobs == nil {
+		return nil
+	}
+	r.logprobs = appendLogprobs(r.logprobs, choice.Logprobs.Content)
+	more := 0
+	for _, entry := range choice.Logprobs.Content {
+		more += len(entry)
+	}
+	if r.size += more; r.size > maxWhole {
+		return errTruncated
+	}
+	return reserve(r.question, 2*more) // The answer's JSON holds them a second time.
+}
 
 func (r *wholeReply) flows() bool { return !r.hasStops }
 
 func (r *wholeReply) finish(e *ending) error {
 	choice := e.gathered.Choice()
-	choice.Message, choice.FinishReason = e.terms.spell(*choice.Message), &e.reason
+	choice.Message, choice.Logprobs, choice.FinishReason = e.terms.spell(*choice.Message), r.logprobs, &e.reason
 	whole := e.head
 	whole.Object, whole.Choices, whole.Usage = "chat.completion", chat.List[chat.Choice]{choice}, e.usage
 	r.out.WriteHeader(http.StatusOK, http.Header{"Content-Type": {chat.JSONType}})
-	return r.out.Finish(chat.Encode(whole, e.gathered.Size()))
+	return r.out.Finish(chat.Encode(whole, e.gathered.Size()+r.size))
 }
 
 // A withheldReply passes nothing on until it is released, and then joins what it has. So the number of a flush's events,

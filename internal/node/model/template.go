@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,7 +127,7 @@ func (t *template) outlineOf(ctx context.Context, r *chat.Request, messages []ch
 	var owners []owner // of each mark
 	sketch := func(text func(mark int) string) chat.Request {
 		owners = nil
-		marked := chat.Request{ToolChoice: r.ToolChoice, ChatTemplateKwargs: templateOptions(r)}
+		marked := chat.Request{ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs, ReasoningEffort: r.ReasoningEffort}
 		if len(r.Tools) > 0 {
 			marked.Tools = outlineTools
 		}
@@ -176,15 +175,4 @@ func (t *template) outlineOf(ctx context.Context, r *chat.Request, messages []ch
 		}
 	}
 	return o, nil
-}
-
-// templateOptions returns the switches that a request gives the template. vLLM turns reasoning on or off by the request's effort.
-// The outline cannot name that effort itself, since vLLM refuses one that it does not know.
-func templateOptions(r *chat.Request) *chat.TemplateOptions {
-	if r.ReasoningEffort == "" {
-		return r.ChatTemplateKwargs
-	}
-	options := *cmp.Or(r.ChatTemplateKwargs, new(chat.TemplateOptions))
-	options.EnableThinking = cmp.Or(options.EnableThinking, new(r.ReasoningEffort != "none"))
-	return &options
 }

@@ -72,14 +72,14 @@ func (m *thoughtMarks) promptEnd(ctx context.Context, s *server, r *chat.Request
 	// Some templates look for a switch in the messages' words. None looks at a photo.
 	messages := slices.Clone(r.Messages)
 	for i, message := range messages {
+		if message.ReasoningContent != "" {
+			messages[i].ReasoningContent = "a" // It may be most of the chat.
+		}
 		if c := message.Content; c != nil && len(c.Parts) > 0 {
 			messages[i].Content = &chat.Content{Parts: slices.DeleteFunc(slices.Clone(c.Parts), func(p chat.Part) bool { return p.Text == nil })}
 		}
 	}
-	words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs}
-	if r.ReasoningEffort == "none" { // which turns reasoning off. vLLM would refuse to render an effort that it does not know.
-		words.ReasoningEffort = r.ReasoningEffort
-	}
+	words := chat.Request{Messages: messages, Tools: r.Tools, ToolChoice: r.ToolChoice, ChatTemplateKwargs: r.ChatTemplateKwargs, ReasoningEffort: r.ReasoningEffort}
 	return render(ctx, s, words.Encode())
 }
 
@@ -123,12 +123,17 @@ func (m *thoughtMarks) emptyIn(ctx context.Context, s *server, r *chat.Request) 
 	if err != nil || !may {
 		return "", err
 	}
-	closer, err := tokenize(ctx, s, strings.TrimSpace(m.after), true)
+	return opening + strings.TrimLeft(m.after, " \n"), favour(ctx, s, r, strings.TrimSpace(m.after))
+}
+
+// favour makes the model prefer the tokens of a mark to all others.
+func favour(ctx context.Context, s *server, r *chat.Request, mark string) error {
+	tokens, err := tokenize(ctx, s, mark, true)
 	r.LogitBias = chat.Biases{}
-	for _, token := range closer {
+	for _, token := range tokens {
 		r.LogitBias[token] = 100
 	}
-	return opening + strings.TrimLeft(m.after, " \n"), err
+	return err
 }
 
 // overlap returns the length of the longest start of next that a text ends with.

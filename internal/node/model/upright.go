@@ -38,7 +38,8 @@ type easels struct{ usual, large chan struct{} }
 func newEasels() easels { return easels{usual: make(chan struct{}, 2), large: make(chan struct{}, 1)} }
 
 // redrawPhotos makes each photo look to the model as it does to its sender. A phone stores a portrait sideways, with a tag
-// that llama.cpp does not read. Nor does that read transparency, or any frame but the first.
+// that llama.cpp does not read. Neither server reads any frame but the first. llama.cpp passes over transparency, and vLLM lays it on white.
+// vLLM also shows all but the darkest shades of a 16-bit grey as white.
 func (e *Engine) redrawPhotos(ctx context.Context, q *node.Question, r *chat.Request) error {
 	room := maxGrowth
 	for i, m := range r.Messages {
@@ -51,7 +52,7 @@ func (e *Engine) redrawPhotos(ctx context.Context, q *node.Question, r *chat.Req
 			}
 			p := &part.ImageURL.URL.Photo
 			before := len(p.Data)
-			if err := e.easels.redraw(ctx, p, e.dialect.llama != nil, before+room); err != nil {
+			if err := e.easels.redraw(ctx, p, before+room); err != nil {
 				return fmt.Errorf("messages[%d]: %w", i, err)
 			}
 			growth := max(len(p.Data)-before, 0)
@@ -65,16 +66,18 @@ func (e *Engine) redrawPhotos(ctx context.Context, q *node.Question, r *chat.Req
 	return nil
 }
 
-// redraw turns a photo upright. If flat is set, it also gives it an opaque ground. The result may take limit bytes.
-func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int) error {
-	sideways := p.Orientation != noTurn
+// redraw turns a photo upright, gives it an opaque ground, and leaves it 8 bits for each colour. The result may take limit bytes.
+func (e easels) redraw(ctx context.Context, p *photo.Photo, limit int) error {
+	sideways, deep, chunks := p.Orientation != noTurn, isDeepGrey(p), webPChunks(p)
 	switch {
-	case p.Animated && (flat || sideways):
-		return errors.New("the model would see only the first frame of an animated picture: send each frame as a photo")
-	case !sideways && (!flat || !mayBeClear(p)):
+	case p.Several || chunks["ANMF"] > 1:
+		return errors.New("the model would see only the first frame or page of a picture that has several: send each as a photo")
+	case p.Unusual || chunks[webPAlpha] > 0 || isClearHEIF(p):
+		return errors.New("the model could miss what a picture of this format shows by its transparency, or in a grey of over 8 bits: send it as a PNG")
+	case !sideways && !deep && !mayBeClear(p):
 		return nil
 	case p.Pixels > maxRedrawn:
-		return fmt.Errorf("a photo of over %d megapixels must be stored upright, with no transparency", maxRedrawn>>20)
+		return fmt.Errorf("a photo of over %d megapixels must be stored upright, with no transparency and no grey of 16 bits", maxRedrawn>>20)
 	case p.Type == "image/jpeg" && bytes.Count(p.Data, []byte("\xff\xda")) > maxScans:
 		return fmt.Errorf("a JPEG of over %d scans must be stored upright", maxScans)
 	}
@@ -93,8 +96,8 @@ func (e easels) redraw(ctx context.Context, p *photo.Photo, flat bool, limit int
 		return errors.New("a photo is cut short, or is sideways or clear in a form that the node cannot decode: send it whole and upright, as a JPEG")
 	}
 	opaque, known := stored.(interface{ Opaque() bool })
-	flat = flat && (!known || !opaque.Opaque())
-	if !sideways && !flat {
+	flat := !known || !opaque.Opaque()
+	if !sideways && !deep && !flat {
 		return nil
 	}
 	picture := upright(stored, p.Orientation)

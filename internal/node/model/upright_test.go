@@ -18,6 +18,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/photo"
 )
 
@@ -30,7 +31,7 @@ func TestEachOrientationIsTurnedUpright(t *testing.T) {
 		var file bytes.Buffer
 		png.Encode(&file, &image.Gray{Pix: []byte(strings.Join(lines, "")), Stride: len(lines[0]), Rect: image.Rect(0, 0, len(lines[0]), len(lines))})
 		p := photo.Photo{Type: "image/png", Data: file.Bytes(), Orientation: orientation}
-		if err := newEasels().redraw(t.Context(), &p, false, maxGrowth); err != nil {
+		if err := newEasels().redraw(t.Context(), &p, maxGrowth); err != nil {
 			t.Fatal(err)
 		}
 		turned, _ := png.Decode(bytes.NewReader(p.Data))
@@ -58,7 +59,7 @@ func TestWritingOfAnyShadeShowsOnTheGroundThatAClearPictureGets(t *testing.T) {
 		})
 		for _, file := range [][]byte{asPNG.Bytes(), asGIF.Bytes(), asBMP} {
 			p, cleanErr := photo.Clean(file)
-			err := errors.Join(cleanErr, newEasels().redraw(t.Context(), &p, true, maxGrowth))
+			err := errors.Join(cleanErr, newEasels().redraw(t.Context(), &p, maxGrowth))
 			flat, decodeErr := png.Decode(bytes.NewReader(p.Data))
 			if err != nil || decodeErr != nil {
 				t.Fatalf("%q: %v, %v", file[:3], err, decodeErr)
@@ -83,17 +84,17 @@ func TestNoPhotoHoldsUpTheRedrawingOfOthers(t *testing.T) {
 	e, whole := newEasels(), file.Bytes()
 	scan := whole[bytes.Index(whole, []byte("\xff\xda")) : len(whole)-2]
 	endless := append(bytes.Clone(whole[:len(whole)-2]), bytes.Repeat(scan, 1000)...)
-	if err := e.redraw(t.Context(), portrait(endless, 64), false, maxGrowth); err == nil || !strings.Contains(err.Error(), "scans") {
+	if err := e.redraw(t.Context(), portrait(endless, 64), maxGrowth); err == nil || !strings.Contains(err.Error(), "scans") {
 		t.Errorf("a JPEG of 1,000 scans gave %v", err)
 	}
 	e.large <- struct{}{}
-	if err := e.redraw(t.Context(), portrait(whole, 12_000_000), false, maxGrowth); err != nil {
+	if err := e.redraw(t.Context(), portrait(whole, 12_000_000), maxGrowth); err != nil {
 		t.Errorf("beside a large photo, a usual one gave %v", err)
 	}
 	gone, leave := context.WithCancel(t.Context())
 	leave()
 	for _, pixels := range []uint64{64, maxRedrawn} {
-		if e.redraw(gone, portrait(whole, pixels), false, maxGrowth) == nil {
+		if e.redraw(gone, portrait(whole, pixels), maxGrowth) == nil {
 			t.Errorf("a photo of %d pixels was redrawn for a phone that had gone", pixels)
 		}
 	}
@@ -106,7 +107,7 @@ func FuzzRedraw(f *testing.F) {
 	f.Add(bitmap)
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if p, err := photo.Clean(file); err == nil && p.Pixels < 1<<16 {
-			newEasels().redraw(t.Context(), &p, true, maxGrowth)
+			newEasels().redraw(t.Context(), &p, maxGrowth)
 		}
 	})
 }
@@ -136,7 +137,7 @@ func TestAJPEGWithNoEndMarkerPassesOnlyIfItIsWhole(t *testing.T) {
 	for _, lost := range []int{2, 100, file.Len() / 2} {
 		for _, tail := range [][]byte{nil, []byte("\xff\xd9"), make([]byte, 10*file.Len())} {
 			p, err := photo.Clean(slices.Concat(file.Bytes()[:file.Len()-lost], tail))
-			if err = errors.Join(err, newEasels().redraw(t.Context(), &p, true, maxGrowth)); (err == nil) != (lost == 2) {
+			if err = errors.Join(err, newEasels().redraw(t.Context(), &p, maxGrowth)); (err == nil) != (lost == 2) {
 				t.Errorf("with %.4q for its last %d bytes: %v", tail, lost, err)
 			}
 		}
@@ -149,7 +150,7 @@ func TestAProgressiveJPEGWithRestartMarkersPasses(t *testing.T) {
 		t.Fatal(err)
 	}
 	p, err := photo.Clean(file)
-	if err = errors.Join(err, newEasels().redraw(t.Context(), &p, true, maxGrowth)); err != nil {
+	if err = errors.Join(err, newEasels().redraw(t.Context(), &p, maxGrowth)); err != nil {
 		t.Error(err)
 	}
 }
@@ -161,7 +162,7 @@ func TestASidewaysProgressiveJPEGWithRestartMarkersIsRejected(t *testing.T) {
 		t.Fatal(err)
 	}
 	p.Orientation = 6
-	err = newEasels().redraw(t.Context(), &p, true, maxGrowth)
+	err = newEasels().redraw(t.Context(), &p, maxGrowth)
 	if err == nil || !strings.Contains(err.Error(), "upright") {
 		t.Errorf("the photo got %v", err)
 	}
@@ -178,7 +179,62 @@ func TestRedrawingStopsAtItsLimitOfBytes(t *testing.T) {
 	var file bytes.Buffer
 	png.Encode(&file, picture)
 	p := photo.Photo{Type: "image/png", Data: file.Bytes(), Orientation: 6}
-	if err := newEasels().redraw(t.Context(), &p, false, 10*file.Len()); err == nil || len(p.Data) > 10*file.Len() {
+	if err := newEasels().redraw(t.Context(), &p, 10*file.Len()); err == nil || len(p.Data) > 10*file.Len() {
 		t.Errorf("%d bytes became %d: %v", file.Len(), len(p.Data), err)
 	}
+}
+
+func TestAGreyOf16BitsKeepsItsShadesIn8(t *testing.T) {
+	picture := image.NewGray16(image.Rect(0, 0, 2, 1))
+	picture.SetGray16(0, 0, color.Gray16{0x1000})
+	picture.SetGray16(1, 0, color.Gray16{0xd000})
+	var file bytes.Buffer
+	png.Encode(&file, picture)
+	p, err := photo.Clean(file.Bytes())
+	if err = errors.Join(err, newEasels().redraw(t.Context(), &p, maxGrowth)); err != nil {
+		t.Fatal(err)
+	}
+	got, _ := png.Decode(bytes.NewReader(p.Data))
+	if rgba, ok := got.(*image.RGBA); !ok || rgba.Pix[0] != 0x10 || rgba.Pix[4] != 0xd0 {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestVLLMGetsNoPhotoOfWhichItWouldMissAPart(t *testing.T) {
+	// tiff returns a file with so many pages of one pixel, each with one further field.
+	tiff := func(pages int, tag, value uint32) []byte {
+		file := []byte("II*\x00\x0c\x00\x00\x00\xff\xff\xff\xff")
+		for page := range pages {
+			const short = 3 << 16
+			fields := []uint32{short | 256, 1, 1, short | 257, 1, 1, short | tag, 1, value, short | 273, 1, 8, short | 279, 1, 2, 0}
+			if file = append(file, 5, 0); page < pages-1 {
+				fields[len(fields)-1] = uint32(len(file) + 4*len(fields))
+			}
+			file, _ = binary.Append(file, binary.LittleEndian, fields)
+		}
+		return file
+	}
+	webP := func(chunks string) []byte {
+		return append(binary.LittleEndian.AppendUint32([]byte("RIFF"), uint32(4+len(chunks))), "WEBP"+chunks...)
+	}
+	lossless := func(flags string) string { return "VP8L\x06\x00\x00\x00\x2f\x00\x00\x00" + flags + "\x00" }
+	frame := "ANMF\x1e\x00\x00\x00" + strings.Repeat("\x00", 16) + lossless("\x00")
+	var animation bytes.Buffer
+	dot := image.NewPaletted(image.Rect(0, 0, 1, 1), palette.Plan9)
+	gif.EncodeAll(&animation, &gif.GIF{Image: []*image.Paletted{dot, dot}, Delay: []int{1, 1}})
+	const bits, extraSamples, alpha = 258, 338, 2
+	withVLLM(t, new(vLLMStandIn), func(t *testing.T, e *Engine) {
+		for name, c := range map[string]struct {
+			file []byte
+			want string
+		}{
+			"a TIFF": {tiff(1, bits, 8), ""}, "two pages": {tiff(2, bits, 8), "first frame or page"}, "a deep TIFF": {tiff(1, bits, 16), "as a PNG"},
+			"a clear TIFF": {tiff(1, extraSamples, alpha), "as a PNG"}, "two frames of a GIF": {animation.Bytes(), "first frame or page"},
+			"a WebP": {webP(lossless("\x00")), ""}, "a clear WebP": {webP(lossless("\x10")), "as a PNG"}, "two frames of a WebP": {webP(frame + frame), "first frame or page"},
+		} {
+			if _, err := put(t, e, chat.Path, withPhoto(c.file, `"n":1`)); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+				t.Errorf("%s gave %v", name, err)
+			}
+		}
+	})
 }

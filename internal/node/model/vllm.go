@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 
+	"larchmere.example/blindlot/internal/node/model/ranges"
 	"larchmere.example/blindlot/internal/node/model/schema"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -34,7 +35,7 @@ type vLLMDialect struct {
 var errToolParser = errors.New(`vLLM's parser could drop the text of a call, which the node reads itself: remove --tool-call-parser and --enable-auto-tool-choice from "model.args"`)
 
 // learnForms finds how the model writes reasoning and calls, and whether the server hands over samples of an answer unchanged.
-func (d *vLLMDialect) learnForms(ctx context.Context, s *server, config *launch.Model, controlTokens []string) error {
+func (d *vLLMDialect) learnForms(ctx context.Context, s *server, config *launch.Model, checked bool, controlTokens []string) error {
 	marks, err := learnThoughts(ctx, s)
 	t := trial{server: s, marks: marks, serverReasons: config.Option("--reasoning-parser") != ""}
 	t.note(err)
@@ -64,7 +65,10 @@ func (d *vLLMDialect) learnForms(ctx context.Context, s *server, config *launch.
 	}
 	t.marks, t.start = nil, `,{"role":"assistant","content":"a"}`
 	d.continues = t.write(ctx, unreasoned, "{}") == withoutThought
-	return t.err
+	if t.err != nil || !checked {
+		return t.err
+	}
+	return d.checkParting(ctx, s, config, marks)
 }
 
 // withoutReasoning returns a template's options with both of the usual switches for reasoning turned off.
@@ -74,11 +78,12 @@ func withoutReasoning(options *chat.TemplateOptions) *chat.TemplateOptions {
 	return &off
 }
 
-func (*vLLMDialect) sampling(r *chat.Request, _ *terms) error {
-	if r.TypicalP != nil && *r.TypicalP != 1 {
-		return unsupported("typical_p")
+func (*vLLMDialect) sampling(r *chat.Request, t *terms) error {
+	// A stop falls between tokens, and only the log probabilities tell the tokens of an event apart.
+	if len(r.Stop) > 0 && !r.Logprobs {
+		r.Logprobs, r.TopLogprobs, t.hidesLogprobs = true, new(0), true
 	}
-	return nil
+	return ranges.VLLM.Fit(r)
 }
 
 // prefill refuses a start of the answer that vLLM would drop a part of. It goes on only from the end of a message's text.

@@ -25,6 +25,10 @@ type vLLMStandIn struct {
 	callForm string
 	// dropsCalls is the way of a parser that takes calls out of the text. alwaysReasons is that of a parser which knows no switch for reasoning.
 	dropsCalls, alwaysReasons bool
+	// dropsMarks is that of a parser which takes </think> out of an answer. offByDefault says that the model reasons only under an effort.
+	dropsMarks, offByDefault bool
+	// afterThought, if set, is what the template writes in place of </think>.
+	afterThought string
 	// events are its answer to the question "q", and asked is that question's latest request.
 	events string
 	asked  map[string]json.RawMessage
@@ -46,7 +50,7 @@ func (v *vLLMStandIn) render(r *chat.Request, end promptEnding) (prompt string) 
 	}
 	for _, m := range r.Messages {
 		if prompt += "<|" + m.Role + "|>"; m.ReasoningContent != "" {
-			prompt += "<think>\n" + m.ReasoningContent + "\n</think>\n\n"
+			prompt += "<think>\n" + m.ReasoningContent + cmp.Or(v.afterThought, "\n</think>\n\n")
 		}
 		prompt += wordsOf(m)
 		for _, call := range m.ToolCalls {
@@ -57,6 +61,8 @@ func (v *vLLMStandIn) render(r *chat.Request, end promptEnding) (prompt string) 
 	switch {
 	case end.Continues:
 		return strings.TrimSuffix(prompt, "<|end|>")
+	case end.Begins == nil && v.offByDefault && r.ReasoningEffort == "":
+		return prompt + "<|assistant|><think>\n\n</think>\n\n"
 	case end.Begins == nil:
 		return prompt + "<|assistant|>"
 	default:
@@ -98,6 +104,9 @@ func (v *vLLMStandIn) serve(w http.ResponseWriter, r *http.Request, body string)
 		io.WriteString(w, token(`{"reasoning":"Hm"}`)+ended("stop")+done)
 	default:
 		text, _ := strconv.Unquote(sample[1])
+		if v.dropsMarks {
+			text = strings.ReplaceAll(text, "</think>", "")
+		}
 		io.WriteString(w, token(`{"content":`+quoted(text)+`}`)+ended("stop")+done)
 	}
 }

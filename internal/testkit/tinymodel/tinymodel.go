@@ -33,6 +33,42 @@ func Write(t testing.TB, marks ...string) (model, projector string) {
 	return language("llama", marks).write(t, dir, "tiny.gguf"), vision().write(t, dir, "projector.gguf")
 }
 
+// WriteBytePairs is Write for a model whose tokenizer is of the usual kind, and cuts a text into words as Mistral's does.
+// Like SmolLM2, it has no token for the byte 0x04. It also returns how many tokens it has.
+func WriteBytePairs(t testing.TB, marks ...string) (model, projector string, vocabulary int) {
+	tokens, kinds := []string{"<|endoftext|>", "<|im_start|>", "<|im_end|>"}, []int32{control, control, control}
+	// Such a vocabulary spells each byte that is not printable as a letter from U+0100 on.
+	var printable []string
+	for b, unprintable := rune(0), rune(0x100); b <= 0xff; b++ {
+		spelled := b
+		if b <= ' ' || b >= 0x7f && b <= 0xa0 || b == 0xad {
+			spelled, unprintable = unprintable, unprintable+1
+		}
+		if b >= '!' && b <= '~' {
+			printable = append(printable, string(spelled))
+		} else if b != 0x04 {
+			tokens, kinds = append(tokens, string(spelled)), append(kinds, normal)
+		}
+	}
+	unwritten := len(tokens)
+	for _, token := range append(printable, "ok") {
+		tokens, kinds = append(tokens, token), append(kinds, normal)
+	}
+	for _, mark := range marks {
+		tokens, kinds = append(tokens, mark), append(kinds, userDefined)
+	}
+	g := weights("llama", len(tokens), unwritten)
+	g.Set("tokenizer.ggml.model", "gpt2")
+	g.Set("tokenizer.ggml.pre", "tekken")
+	g.Set("tokenizer.ggml.tokens", tokens)
+	g.Set("tokenizer.ggml.token_type", kinds)
+	g.Set("tokenizer.ggml.merges", []string{"o k"})
+	g.Set("tokenizer.ggml.bos_token_id", uint32(0))
+	g.Set("tokenizer.ggml.eos_token_id", uint32(2))
+	dir := t.TempDir()
+	return g.write(t, dir, "pairs.gguf"), vision().write(t, dir, "projector.gguf"), len(tokens)
+}
+
 // WriteWindowed writes a language model whose first layer attends only to a sliding window. llama.cpp keeps checkpoints for such a model.
 func WriteWindowed(t testing.TB) string {
 	g := language("gemma3", nil)
@@ -61,8 +97,10 @@ func WriteHybrid(t testing.TB) string {
 
 const width = 64 // of a token's embedding
 
+// The kinds of token.
+const unknown, control, normal, userDefined, rawByte = 2, 3, 1, 4, 6
+
 func language(architecture string, marks []string) *file {
-	const unknown, control, normal, userDefined, rawByte = 2, 3, 1, 4, 6
 	tokens, kinds := []string{"<unk>", "<s>", "</s>"}, []int32{unknown, control, control}
 	for b := range 256 {
 		tokens, kinds = append(tokens, fmt.Sprintf("<0x%02X>", b)), append(kinds, rawByte)
@@ -75,6 +113,16 @@ func language(architecture string, marks []string) *file {
 	for _, mark := range marks {
 		tokens, kinds = append(tokens, mark), append(kinds, userDefined)
 	}
+	g := weights(architecture, len(tokens), special)
+	g.Set("tokenizer.ggml.model", "llama")
+	g.Set("tokenizer.ggml.tokens", tokens)
+	g.Set("tokenizer.ggml.scores", make([]float32, len(tokens)))
+	g.Set("tokenizer.ggml.token_type", kinds)
+	return g
+}
+
+// weights returns a language model with no tokenizer. It does not choose its first few tokens by itself.
+func weights(architecture string, tokens, unwritten int) *file {
 	g := newFile(architecture)
 	for key, value := range map[string]uint32{
 		"context_length": 8192, "embedding_length": width, "block_count": 2, "feed_forward_length": 2 * width,
@@ -90,15 +138,11 @@ func language(architecture string, marks []string) *file {
 		g.Set(architecture+".attention.head_count_kv", uint32(2))
 	}
 	g.Set(architecture+".attention.layer_norm_rms_epsilon", float32(1e-5))
-	g.Set("tokenizer.ggml.model", "llama")
-	g.Set("tokenizer.ggml.tokens", tokens)
-	g.Set("tokenizer.ggml.scores", make([]float32, len(tokens)))
-	g.Set("tokenizer.ggml.token_type", kinds)
 
-	g.tensor("token_embd.weight", width, len(tokens))
+	g.tensor("token_embd.weight", width, tokens)
 	g.tensor(lastNorm, width)
-	output := g.tensor("output.weight", width, len(tokens))
-	clear(output[:special*width]) // so that the model writes only printable text, and never ends by itself
+	output := g.tensor("output.weight", width, tokens)
+	clear(output[:unwritten*width]) // so that the model writes only printable text, and never ends by itself
 	for i := range output {
 		output[i] *= 6
 	}

@@ -56,7 +56,7 @@ func cleanPNG(data []byte) (Photo, error) {
 			break
 		}
 		if kept {
-			p.Data, p.Animated = append(p.Data, chunk...), p.Animated || name == "fdAT"
+			p.Data, p.Several = append(p.Data, chunk...), p.Several || name == "fdAT"
 		}
 	}
 	return p, errDamaged
@@ -184,7 +184,7 @@ func cleanGIF(data []byte) (Photo, error) {
 			at += 2
 		case data[at] == image && at+imageSize < len(data):
 			frames++
-			p.Animated = frames > 1
+			p.Several = frames > 1
 			at += imageSize + paletteSize(data[at+imageSize-1]) + 1
 		default:
 			return p, errDamaged

@@ -16,13 +16,12 @@ import (
 
 // A Photo is a cleaned image file.
 type Photo struct {
-	// Type is the media type, such as image/jpeg.
-	Type string
+	Type string // the media type, such as image/jpeg
 	Data []byte
 	// Pixels is the size that the picture claims, summed over a TIFF's pages.
 	Pixels uint64
-	// Animated says that a GIF or PNG has frames after its first, which most decoders do not read.
-	Animated bool
+	// Several says that a GIF, PNG or TIFF has later frames or pages, which most decoders do not read. Unusual says that a TIFF has transparency, or a grey of over 8 bits.
+	Several, Unusual bool
 	// Orientation is what a JPEG's, PNG's or WebP's EXIF or XMP says, which many decoders do not read.
 	Orientation Orientation
 }

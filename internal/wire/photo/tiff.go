@@ -25,14 +25,14 @@ const (
 	entrySize      = 12
 	maxDirectories = 64
 
-	tagPurpose, tagOldPurpose        = 254, 255
-	tagWidth, tagHeight              = 256, 257
-	tagCompression                   = 259
-	tagStrips, tagStripSizes         = 273, 279
-	tagTiles, tagTileSizes           = 324, 325
-	tagSubdirectories, tagDNG        = 330, 50706
-	tagJPEGTables, tagXMP            = 347, 700
-	kindShort, kindLong, kindPointer = 3, 4, 13
+	tagPurpose, tagOldPurpose                = 254, 255
+	tagWidth, tagHeight                      = 256, 257
+	tagCompression, tagBits, tagExtraSamples = 259, 258, 338
+	tagStrips, tagStripSizes                 = 273, 279
+	tagTiles, tagTileSizes                   = 324, 325
+	tagSubdirectories, tagDNG                = 330, 50706
+	tagJPEGTables, tagXMP                    = 347, 700
+	kindShort, kindLong, kindPointer         = 3, 4, 13
 )
 
 // kindSizes holds the size of one value of each of TIFF's types.
@@ -161,7 +161,7 @@ func cleanTIFF(data []byte) (Photo, error) {
 	if len(pages) == 0 { // the sender has chosen a preview
 		pages = all[:1]
 	}
-	p := Photo{Type: "image/tiff"}
+	p := Photo{Type: "image/tiff", Several: len(pages) > 1}
 	out := newBlank(data)
 	out.keep(0, 4)
 	link, pictured := uint32(4), false
@@ -191,6 +191,7 @@ func cleanTIFF(data []byte) (Photo, error) {
 			return p, err
 		}
 		pictured = pictured || len(pieces) > 0
+		p.Unusual = slices.Max(append(numbers[tagExtraSamples], 0)) > 0 || len(numbers[tagBits]) == 1 && numbers[tagBits][0] > 8
 		if width, height := numbers[tagWidth], numbers[tagHeight]; len(width) == 1 && len(height) == 1 {
 			p.Pixels += min(uint64(width[0])*uint64(height[0]), math.MaxUint64/(2*maxDirectories))
 		}

@@ -55,7 +55,17 @@ func (e *Expression) Whole() (*regexp.Regexp, error) {
 }
 
 // Expression matches the texts that an expression does. It passes over \b, and over an anchor that stands at neither end.
-func (g *Grammar) Expression(e *Expression) string { return Row(g.spell(asTree(e.parsed), spellClass)) }
+// Under LeavesLengths it may match more, and fails if even that would hold up the server.
+func (g *Grammar) Expression(e *Expression) (string, error) {
+	tree := asTree(e.parsed)
+	if g.LeavesLengths {
+		// The rest is for the classes that have no count, or have lost theirs.
+		if tree = lightened(tree, new(maxWeight*2/3)); weightOf(tree) > maxWeight {
+			return "", errHeavy
+		}
+	}
+	return Row(g.spell(tree, spellClass)), nil
+}
 
 // spell writes a tree, or nothing if it matches only the empty text. class spells the pairs of a class's ranges.
 func (g *Grammar) spell(re *syntax.Regexp, class func([]rune) string) string {

@@ -40,7 +40,8 @@ func TestAPatternMeansTheSameInItsPlainSpellings(t *testing.T) {
 		schema, _ := json.Marshal(map[string]string{"pattern": pattern})
 		g := NewGrammar()
 		meant, _ := e.Whole()
-		asGrammar, inJSON := machineOf(t, g.Root(g.Expression(e))), bound(t, string(schema))
+		piece, _ := g.Expression(e) // which fails only for vLLM
+		asGrammar, inJSON := machineOf(t, g.Root(piece)), bound(t, string(schema))
 		for range 300 {
 			var text string
 			for range random.IntN(5) {

@@ -22,7 +22,7 @@ import (
 type Grammar struct {
 	// LeavesLengths leaves a text's length over maxCountedLetters to the check of the answer. It is for vLLM, where a count of characters
 	// that may be escaped costs up to 600 ms a token (journal/vllm-gets-the-nodes-grammar.md). llama.cpp counts them cheaply.
-	// Of a pattern that repeats words, the grammar then keeps only the characters.
+	// Of a pattern that repeats words, the grammar then keeps only the characters. It also keeps the grammar quick to compile, as weight.go says.
 	LeavesLengths bool
 
 	reader
@@ -34,6 +34,8 @@ type Grammar struct {
 	pending []pendingRule
 	// crowded says that the rule that is being written would have llama.cpp follow too many ways at once.
 	crowded bool
+	// weight is that of the rules so far.
+	weight int
 	// remembered is what objects have taken of maxRemembered.
 	remembered int
 	// begun holds the names, in their order, and gaps the white space of a start that the app has written.
@@ -78,7 +80,7 @@ func (g *Grammar) Either(pieces ...string) string {
 }
 
 func (g *Grammar) add(rule string) (name string) {
-	g.rules = append(g.rules, rule)
+	g.rules, g.weight = append(g.rules, rule), g.weight+1
 	return "r" + strconv.Itoa(len(g.rules)-1)
 }
 
@@ -117,10 +119,10 @@ func (g *Grammar) write(p pendingRule) {
 		g.steps = 0
 		rule = p.exact()
 		g.steps += spent
-	} else if g.spend(16 + p.keySize/4) {
+	} else if g.spend(16+p.keySize/4) && !g.tooHeavy() {
 		rule = p.exact()
 	}
-	if p.wider != nil && (g.crowded || !g.spend(len(rule)/2)) {
+	if p.wider != nil && (g.crowded || !g.spend(len(rule)/2) || g.tooHeavy()) {
 		rule = p.wider()
 	}
 	g.rules[p.at] = rule

@@ -357,7 +357,7 @@ func (g *Grammar) tag(n *notation, s state, moves []move) string {
 
 // otherName matches any name but some.
 func (g *Grammar) otherName(n *notation, names []string) string {
-	if len(names) == 0 || !g.spend(len(names)) {
+	if len(names) == 0 || !g.spend(len(names)) || g.tooHeavy() {
 		return n.anyName
 	}
 	var rests groups[string]
@@ -375,5 +375,10 @@ func (g *Grammar) otherName(n *notation, names []string) string {
 	for i, first := range rests.keys {
 		branches = append(branches, Row(spellWord(first, n.class)[0], g.otherName(n, rests.all[i])))
 	}
-	return g.Either(append(branches, Row(n.class(others), n.anyName))...)
+	rules := len(g.rules)
+	name := g.Either(append(branches, Row(n.class(others), n.anyName))...)
+	if len(g.rules) > rules {
+		g.weight += nameWeight
+	}
+	return name
 }

@@ -109,7 +109,8 @@ func FuzzCheck(f *testing.F) {
 		}
 		if e, _ := ExpressionOf(r); e != nil {
 			g := NewGrammar()
-			machineOf(t, g.Root(g.Expression(e)))
+			piece, _ := g.Expression(e) // which fails only for vLLM
+			machineOf(t, g.Root(piece))
 			e.Whole()
 		}
 	})

@@ -30,17 +30,24 @@ var formatPatterns = map[string]string{
 var everyCharacter = []rune{0, unicode.MaxRune}
 
 // A jsonClass is how the characters of a class are written between a JSON string's quotes: as they are, or escaped.
-type jsonClass struct{ plain, escaped string }
+type jsonClass struct {
+	plain, escaped string
+	weight         int // of plain
+}
 
 // anyCharacters matches any number of a JSON string's characters, and of halves of surrogate pairs.
 func (g *Grammar) anyCharacters() string {
-	return g.run(jsonClass{`[^"\\\x00-\x1f]`, `"\\" (["\\/bfnrt]|"u" [0-9a-fA-F]{4})`}, 0)
+	return g.run(jsonClass{`[^"\\\x00-\x1f]`, `"\\" (["\\/bfnrt]|"u" [0-9a-fA-F]{4})`, classWeight(everyCharacter)}, 0)
 }
 
 // run matches a row of a class's characters, which may be empty if least is 0. vLLM works out once which tokens fit a repeated class,
 // but must try its whole vocabulary at each token of a repeated rule, while all its answers wait (journal/vllm-gets-the-nodes-grammar.md).
 func (g *Grammar) run(c jsonClass, least int) string {
 	row := c.plain + "* (" + c.escaped + " " + c.plain + "*)*"
+	g.once("weighed "+row, func() string {
+		g.weight += 4 * c.weight
+		return row
+	})
 	if least == 0 {
 		return g.Either(row)
 	}
@@ -226,7 +233,7 @@ func (g *Grammar) classInJSON(ranges []rune) string {
 		escaped := Row(`"\\"`, g.Either(escapes...))
 		rule := g.Either(append(spellings, escaped)...)
 		if hasLetters := !slices.Equal(without(ranges, 'a', 'z'), ranges); hasLetters {
-			g.wordClasses[rule] = jsonClass{spellings[0], escaped}
+			g.wordClasses[rule] = jsonClass{spellings[0], escaped, classWeight(ranges)}
 		}
 		return rule
 	})

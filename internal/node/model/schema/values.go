@@ -119,6 +119,9 @@ func (g *Grammar) list(members []*member) string {
 		tuple = min(tuple, most)
 		most -= tuple
 	}
+	if g.LeavesLengths && tuple > maxTuple {
+		return g.list([]*member{g.anything})
+	}
 	if items := itemsAt(tuple); len(items) > 0 && most != 0 {
 		rest = g.counted(Row(space, `","`, space, g.value(items)), max(least-tuple, 0), most)
 	}

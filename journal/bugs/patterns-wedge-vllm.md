@@ -1,0 +1,13 @@
+# Cancelled patterns stopped everybody's schemas on vLLM
+
+**Found by** an independent test, by a model.
+
+**How it showed.** 16 cancelled requests with 30 fields like `[\p{L} ]{1,200}` left another user's JSON mode with no answer in 40 s.
+
+**Cause.** The node spelled the counts as they were. xgrammar tries its vocabulary at each place, and nothing stops a compilation.
+
+**Fix.** A grammar for vLLM has a weight, beyond which it is wider and the check of the answer decides. [The ranges of requests](../ranges-of-requests.md) has the times.
+
+**Tests.** `schema.TestVLLMGetsAPatternThatIsExactOnlyWhereThatIsCheap` and `TestNoPatternOrSchemaGivesVLLMAVastGrammar`.
+
+**Cost.** A model that overruns such a count is rejected, where it was cut off.

@@ -1,0 +1,14 @@
+# The node did not see that vLLM's engine had crashed
+
+**Found by** an independent test, by a model.
+
+**How it showed.** The engine got SIGSEGV while it held a question, and a second node answered that question.
+
+**Cause.** The node looked for a crash only after a broken connection. vLLM's HTTP process outlives its engine by up to 5 s, and reports an error.
+
+**Fix.** After any error of vLLM's the node asks `/health`, and takes 503 or no answer for a crash. Questions that are sent in the next 5 s are not suspected.
+A first attempt looked only after an error within a stream, so as to spare those later questions. The real server gives status 500 to a question with no token yet, and that attempt failed on it.
+
+**Tests.** `model.TestTheDeathOfVLLMsEngineIsACrash`.
+
+**Cost.** An error of vLLM's takes 250 ms longer. The first question after an idle engine's death is `model-failed`. The node cannot tell a kill for memory from a crash there.
