@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/config"
+	"larchmere.example/blindlot/internal/node/model/ranges"
+	"larchmere.example/blindlot/internal/testkit/oddrequests"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/chat/gather"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -55,7 +57,8 @@ func TestRealVLLM(t *testing.T) {
 	must(model.Check()) // so that the node holds the server to every check at its start
 	f := prepareFleet(t, 1)
 	f.start("--node-config", configOf(t, model))
-	args := strings.Fields(procFile(descendant(f.up.Process.Pid, env+"/bin/python"), "cmdline"))
+	pid := descendant(f.up.Process.Pid, env+"/bin/python")
+	args := strings.Fields(procFile(pid, "cmdline"))
 	direct := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", args[slices.Index(args, "--uds")+1])
 	}}
@@ -75,6 +78,9 @@ func TestRealVLLM(t *testing.T) {
 	t.Run("each chat reuses its own prompt and no other", func(t *testing.T) { reusesOnlyItsOwn(t, f, direct) })
 	t.Run("a question is one inference", func(t *testing.T) { takesOneInference(t, f, direct) })
 	t.Run("a short prompt is read before long ones", func(t *testing.T) { readsShortPromptsFirst(t, f, direct) })
+	t.Run("odd requests", func(t *testing.T) {
+		playOddRequests(t, f, oddrequests.Server{Server: ranges.VLLM, Vocabulary: 49152}, pid)
+	})
 }
 
 // A vllmCase is a chat for the model that scripts/vllm has tuned. Its lessons say what that model means to write.
