@@ -136,7 +136,7 @@ func (g generator) addOptions(r object) {
 		{"reasoning_effort", func() any { return pick(g, "none", "low", "high", "max", "unheard-of") }},
 		{"chat_template_kwargs", func() any { return object{pick(g, "enable_thinking", "thinking"): g.oneIn(2)} }},
 		{"logit_bias", g.biases},
-		{"stop_token_ids", func() any { return several(min(pick(g, 1, g.HeldStopTokens, 128, 4096), g.StopTokens), g.token) }},
+		{"stop_token_ids", func() any { return several(min(pick(g, 1, g.HeldStopTokens, 128), g.StopTokens), g.token) }},
 	} {
 		if g.oneIn(5) {
 			r[option.field] = option.value()

@@ -44,7 +44,7 @@ var (
 	Llama = Server{Temperature: 10, Biases: 2048, SeedBits: 32}
 	// VLLM is vLLM 0.36. Its engine dies on over 1,024 biases, and on over 128 stop tokens beside "min_tokens", with the model's own.
 	VLLM = Server{
-		Temperature: 2, Biases: 1024, StopTokens: 4096, HeldStopTokens: 96, MinTokens: math.MaxInt32, TypicalP: 1, SeedBits: 64,
+		Temperature: 2, Biases: 1024, StopTokens: 128, HeldStopTokens: 96, MinTokens: math.MaxInt32, TypicalP: 1, SeedBits: 64,
 		Efforts: []chat.Name{"none", "minimal", "low", "medium", "high", "xhigh", "max"},
 	}
 )
@@ -88,8 +88,10 @@ func (s Server) Fit(r *chat.Request) error {
 		}
 	}
 	switch {
-	case len(r.StopTokenIDs) > s.StopTokens:
+	case len(r.StopTokenIDs) > 0 && s.StopTokens == 0:
 		return unsupported("stop_token_ids")
+	case len(r.StopTokenIDs) > s.StopTokens:
+		return fmt.Errorf(`with this model server, "stop_token_ids" may name %d tokens`, s.StopTokens)
 	case len(r.LogitBias) > s.Biases:
 		return fmt.Errorf(`with this model server, "logit_bias" may name %d tokens`, s.Biases)
 	case r.MinTokens > 0 && len(r.StopTokenIDs) > s.HeldStopTokens:
