@@ -44,6 +44,8 @@ type answer struct {
 	linger time.Duration
 	// named says that a later process of the app may come for the whole answer, if the node has granted that.
 	named bool
+	// abandoned says that the answer counts in Node.abandoned. The lock guards it.
+	abandoned bool
 
 	mu      sync.Mutex
 	changed sync.Cond // when output may be sealed again, or the answer has ended
@@ -278,6 +280,7 @@ func (a *answer) end() {
 	a.ended, a.pending, a.next, a.reader = true, nil, nil, nil
 	a.node.wheel.Remove(a, a.tickAt)
 	a.changed.Broadcast()
+	a.setAbandoned(false)
 	a.node.unfinished.Add(-1)
 }
 

@@ -213,7 +213,7 @@ func (a *answer) Tick(b *link.Batch, at, now time.Time) {
 		a.heldBack += now.Sub(a.tickedAt)
 	}
 	a.tickedAt = now
-	if a.heldBack > maxHeldBack || a.reader == nil && now.Sub(a.leftAt) >= max(wait, a.linger) {
+	if a.heldBack > maxHeldBack || a.reader == nil && now.Sub(a.leftAt) >= max(wait, a.linger) || a.holdsUpStop(now) {
 		a.stop(b, held.ErrNotHeld)
 		return
 	}

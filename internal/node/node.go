@@ -58,7 +58,9 @@ type Node struct {
 	// aside counts the questions that the engine has without a slot.
 	aside               atomic.Int64
 	streams, unfinished atomic.Int64
-	answered, failed    atomic.Uint64
+	// abandoned counts the unfinished answers that a stop would not wait for.
+	abandoned        atomic.Int64
+	answered, failed atomic.Uint64
 }
 
 // New returns a node with a Config from ParseConfig.
@@ -99,6 +101,7 @@ func (n *Node) Health() launch.Health {
 	}
 	health.Busy, health.Queued = n.slots.load()
 	health.Queued += int(n.aside.Load())
+	health.Abandoned = int(n.abandoned.Load())
 	if t, ok := n.engine.(Timed); ok {
 		health.Speed = t.Speed()
 	}

@@ -7,7 +7,7 @@
 **Cause.** The node looked for a crash only after a broken connection. vLLM's HTTP process outlives its engine by up to 5 s, and reports an error.
 
 **Fix.** After any error of vLLM's the node asks `/health`, and takes 503 or no answer for a crash. Questions that are sent in the next 5 s are not suspected.
-A first attempt looked only after an error within a stream, so as to spare those later questions. The real server gives status 500 to a question with no token yet, and that attempt failed on it.
+The finder's check then still failed in three runs of four, which was first put down to the error's form. The answer had come from the dying server itself: a library's handler takes 2 s over SIGSEGV, while the engine's other threads go on. SIGBUS ends it at once.
 
 **Tests.** `model.TestTheDeathOfVLLMsEngineIsACrash`.
 

@@ -61,6 +61,8 @@ type replica struct {
 	dead atomic.Bool
 	// asked is set while the platform wants the server's devices, and yielded once its last question has ended too.
 	asked, yielded atomic.Bool
+	// needed is set in place of asked while no other server takes questions.
+	needed atomic.Bool
 	// stopWatch ends the engine's present Watch.
 	stopWatch atomic.Pointer[context.CancelFunc]
 }
@@ -148,6 +150,7 @@ func (rs *replicas) Yield(servers launch.Servers) {
 	}
 	for i, r := range rs.all {
 		r.asked.Store(servers.Has(i) && (othersServe || r.asked.Load()))
+		r.needed.Store(servers.Has(i) && !r.asked.Load())
 		r.yielded.Store(r.asked.Load() && rs.balancer.IsIdle(i))
 		if stop := r.stopWatch.Load(); stop != nil && r.yielded.Load() {
 			(*stop)()
@@ -251,6 +254,9 @@ func (rs *replicas) Health() launch.EngineHealth {
 		}
 		if r.yielded.Load() {
 			sum.Yielded |= 1 << i
+		}
+		if r.needed.Load() {
+			sum.Needed |= 1 << i
 		}
 		e := r.engine.Load()
 		if e == nil {

@@ -245,7 +245,7 @@ func TestANodeStartsWithoutItsLateServersAndNeverYieldsItsLast(t *testing.T) {
 		s.late, began = 0b001, time.Now()
 		s.servers[0].Load().http.Close()
 	}, func(t *testing.T, s *largeSeat) {
-		if s.Yield(0b110); s.Health().Yielded != 0 || time.Since(began) > time.Second {
+		if s.Yield(0b110); s.Health().Yielded != 0 || s.Health().Needed != 0b110 || time.Since(began) > time.Second {
 			t.Errorf("after %v, the health is %+v", time.Since(began), s.Health())
 		}
 		s.want("121212", 2)

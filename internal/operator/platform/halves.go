@@ -14,8 +14,8 @@ import (
 
 const yieldGrace = 5 * time.Second
 
-// halves holds the launch.Servers that the platform has asked a node to yield, and those that it has.
-type halves struct{ asked, yielded atomic.Uint64 }
+// halves holds the launch.Servers that the platform has asked a node to yield, those that it has, and those that it cannot since its others are down.
+type halves struct{ asked, yielded, needed atomic.Uint64 }
 
 // splitServers returns the servers that the running release yields to the next, and the rest. Both are empty unless the two
 // have the same replicas, since only then is each known to use the same devices. The next gets the larger half, as it takes new chats too.
@@ -32,6 +32,7 @@ func splitServers(running, next *Image) (first, late launch.Servers) {
 func (n *node) yield(set launch.Servers) bool {
 	if n.halves.asked.Swap(uint64(set)) != uint64(set) {
 		n.halves.yielded.Store(0) // The node has yet to hear of this.
+		n.halves.needed.Store(0)
 	}
 	if set&^launch.Servers(n.halves.yielded.Load()) != 0 && !isClosed(n.vacated) {
 		return false

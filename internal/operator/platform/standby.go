@@ -66,7 +66,7 @@ func (s *seat) tendStandby(ctx context.Context, running *node) {
 			s.update(func(h *api.SeatHealth) { h.RoomWait = uint32(time.Since(began) / time.Second) })
 			return isClosed(roomFreed) && running.yield(b.yielded)
 		}
-		if !b.await(waiting, hasRoom) {
+		if !b.await(waiting, hasRoom, func() bool { return running.halves.needed.Load() != 0 }) {
 			return
 		}
 		var err error
@@ -79,8 +79,15 @@ func (s *seat) tendStandby(ctx context.Context, running *node) {
 
 // await reports whether there was room for b's node before the seat wanted it, or gave it up. The order can come before the controller
 // has heard of b, as after a slow download. So servers that are being yielded get yieldGrace more, which is ample for idle ones.
-func (b *standby) await(waiting context.Context, hasRoom func() bool) bool {
+// A node that has needed those servers for as long will make no room, so its seat restarts in the plain way.
+func (b *standby) await(waiting context.Context, hasRoom, needed func() bool) bool {
+	spared := time.Now()
 	for wanted, late := b.wanted, (<-chan time.Time)(nil); !hasRoom(); {
+		if !needed() {
+			spared = time.Now()
+		} else if time.Since(spared) >= yieldGrace {
+			return false
+		}
 		select {
 		case <-time.After(startingPollEvery):
 		case <-wanted:

@@ -43,6 +43,7 @@ func (n *node) heard(health launch.Health) {
 	n.unanswered.Store(0)
 	n.open.Store(health.Open > 0)
 	n.halves.yielded.Store(uint64(health.Engine.Yielded))
+	n.halves.needed.Store(uint64(health.Engine.Needed))
 	n.obeyed.Store(max(n.obeyed.Load(), health.Obeyed))
 	if health.Loaded && !isClosed(n.loaded) {
 		if err := n.checkLoaded(); err != nil {
@@ -95,7 +96,7 @@ func (n *node) report(health launch.Health) {
 			h.Cause = "its model is slow, silent or wrong, so the node holds questions back until its test passes"
 		}
 		h.Load = float64(health.Busy+health.Queued) / float64(max(health.Slots, 1))
-		h.Slots, h.Speed, h.Counts = health.Slots, health.Speed, nil
+		h.Slots, h.Abandoned, h.Speed, h.Counts = health.Slots, health.Abandoned, health.Speed, nil
 		if n.placing.sampled && health.Engine.Counts != (launch.Counts{}) {
 			h.Counts = new(health.Engine.Counts)
 		}

@@ -78,6 +78,8 @@ type Health struct {
 	Slots  int `json:"slots,omitzero"`
 	Busy   int `json:"busy,omitzero"`
 	Queued int `json:"queued,omitzero"`
+	// Abandoned counts the named answers that nobody reads, which a stop ends at once.
+	Abandoned int `json:"abandoned,omitzero"`
 	// HearsOfKills says that the node reads the message that its model server was killed.
 	// Only platforms of release 3c689641 read it.
 	HearsOfKills bool `json:"hears_of_kills,omitzero"`
@@ -103,6 +105,8 @@ type EngineHealth struct {
 	DeadServers Servers `json:"dead_servers,omitzero"`
 	// Yielded are the servers that the platform has asked for, and that have no question open. They get no other while it goes on asking.
 	Yielded Servers `json:"yielded,omitzero"`
+	// Needed are the servers that the platform has asked for, and that the node keeps since no other takes questions.
+	Needed Servers `json:"needed,omitzero"`
 	// Doubted says that the node holds questions back, and that neither its test nor any open answer has been sound for a while.
 	// The node is then not ready. It has not shown that the fault is the server's, since some answer may still be open.
 	Doubted bool `json:"doubted,omitzero"`

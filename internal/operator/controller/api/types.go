@@ -86,6 +86,8 @@ type SeatHealth struct {
 	Load float64 `json:"load,omitempty"`
 	// Slots is how many it has.
 	Slots int `json:"slots,omitempty"`
+	// Abandoned is how many of its answers a stop would not wait for.
+	Abandoned int `json:"abandoned,omitempty"`
 	// Speed is what the node has measured of itself. It changes seldom, and is never urgent. Release 3c689641 sends none.
 	Speed launch.Speed `json:"speed,omitzero"`
 	// Crashes counts the exits in a row of this measurement's node.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -30,6 +31,6 @@ func (p *step) awaitsLull(i int) bool {
 	h, r := p.health(i), p.Rollout
 	left := time.UnixMilli(r.Began).Add(r.Over).Sub(p.now)
 	hasTime := r.Over == 0 || r.Over >= ampleDrains*p.Drain && !p.hurried && left > 2*p.Drain
-	open := h.Load * float64(h.Slots)
+	open := math.Round(h.Load*float64(h.Slots)) - float64(h.Abandoned)
 	return h.Standby == "" && open > 0 && open <= lullAnswers && hasTime && !r.terms().Back && p.since(p.Seats[i]) < (1+lullDrains)*p.Drain
 }

@@ -107,6 +107,16 @@ func TestNobodyCanHoldARolloutUpWithAnOpenAnswer(t *testing.T) {
 	}
 }
 
+func TestASeatAwaitsNoLullInAnswersThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	w := newSlowWorld(t, 6)
+	w.machines[0].open, w.machines[0].abandoned = 3, 3
+	w.rollout(api.Rollout{Release: releaseB})
+	if took := w.until("it has moved", func() bool { return w.machines[0].running == releaseB }); took > 2*w.limits.Drain {
+		t.Errorf("the seat took %v", took)
+	}
+}
+
 func TestAShortCutHaltsNoSoundRollout(t *testing.T) {
 	t.Parallel()
 	// The cut meets the first seats as they load, go live and prove the release.

@@ -62,6 +62,7 @@ type machine struct {
 	askedAt   time.Time // when it began to make room
 	doubted   bool      // its node holds questions back
 	open      int       // the answers that its node has while it drains
+	abandoned int       // of those
 
 	download   time.Duration      // it takes so long to get a release
 	full       bool               // its disk takes no release
@@ -292,7 +293,7 @@ func (w *world) talk() {
 		if w.fleet.Seats[i].State == manifest.Live {
 			h.Load, h.Slots = load, w.slots
 		} else if m.open > 0 {
-			h.Load, h.Slots = float64(m.open)/64, 64
+			h.Load, h.Slots, h.Abandoned = float64(m.open)/64, 64, m.abandoned
 		}
 		from := health.Platform{Name: fmt.Sprint(i), Serves: func(s uint32) bool { return s == uint32(i) }}
 		w.table.Heartbeat(w.clock(), from, api.Heartbeat{Zone: "abc"[m.zone : m.zone+1], Seats: []api.SeatHealth{h}})
