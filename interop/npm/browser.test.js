@@ -119,3 +119,17 @@ test("a browser that has no network is offline", async (t) => {
   t.after(() => page.context().setOffline(false));
   assert.equal((await ask("after")).code, "offline");
 });
+
+test("taking the lock reads no receipt of a named answer, and each can still be loaded", async () => {
+  const { page } = await browser.tab();
+  const seen = await page.evaluate(async () => {
+    const { openRecords } = await import("/node_modules/@larchmere/blindlot/indexeddb.js");
+    const [writer, reader] = [await openRecords("receipts"), await openRecords("receipts")];
+    const names = ["answer-000", "answer-fff", "answers", "state", "ties-00"];
+    for (const [i, name] of names.entries()) await writer.save(name, Uint8Array.of(i));
+    (await reader.lock())();
+    const loads = names.map((name) => reader.load(name));
+    return { readAtOnce: names.filter((_, i) => !(loads[i] instanceof Promise)), values: (await Promise.all(loads)).map(([value]) => value) };
+  });
+  assert.deepEqual(seen, { readAtOnce: ["answers", "state"], values: [0, 1, 2, 3, 4] });
+});

@@ -6,8 +6,11 @@ import { BlindlotError } from "./errors.js";
 /** The version of the database's layout and of its lock. Each record has a version of its own, which Go reads. */
 const version = 1;
 const store = "records";
-/** The pages of idle chats have the names from here on. There may be thousands, and an update needs only a few. */
-const firstPage = "ties-";
+/**
+ * The names of the few records that an update reads in any case. Below them lie the receipts of named answers, "answer-000" and so on,
+ * and above them the pages of idle chats, "ties-". There may be thousands of either, so each of those is read when Go asks for it.
+ */
+const usualNames = () => IDBKeyRange.bound("answers", "ties-", false, true);
 
 type Records = Map<IDBValidKey, Uint8Array | undefined>;
 
@@ -30,11 +33,11 @@ function acquire(name: string): Promise<() => void> {
   });
 }
 
-/** Reads every record but the pages in one trip to the browser's storage, which costs far more than their bytes do. */
+/** Reads the usual records in one trip to the browser's storage, which costs far more than their bytes do. */
 async function readAll(database: IDBDatabase): Promise<Records> {
   const transaction = database.transaction(store);
   const records = transaction.objectStore(store);
-  const names = IDBKeyRange.upperBound(firstPage, true);
+  const names = usualNames();
   const read = Promise.all([settled(records.getAllKeys(names)), settled(records.getAll(names) as IDBRequest<Uint8Array[]>)]);
   transaction.commit(); // or the next write would wait a trip for that
   const [keys, values] = await read;
@@ -44,7 +47,7 @@ async function readAll(database: IDBDatabase): Promise<Records> {
 export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock" | "load" | "save">> {
   if (!isSecureContext) throw new Error("the page must be served over HTTPS or from localhost, or its tabs cannot lock the state");
   let open: IDBDatabase | undefined;
-  /** What the database holds besides its pages, while this worker has the lock. */
+  /** The usual records, while this worker has the lock. */
   let records: Records = new Map();
   /** Releases a lock that Go has given up, and has not yet returned from the call in which it did. */
   let unreleased: (() => void) | undefined;
@@ -62,7 +65,7 @@ export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock
     return (open = opened);
   }
 
-  async function readPage(key: string): Promise<Uint8Array | undefined> {
+  async function readOne(key: string): Promise<Uint8Array | undefined> {
     return settled((await database()).transaction(store).objectStore(store).get(key) as IDBRequest<Uint8Array | undefined>);
   }
 
@@ -90,7 +93,7 @@ export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock
         });
       };
     },
-    load: (key) => (key < firstPage ? records.get(key) : readPage(key)),
+    load: (key) => (usualNames().includes(key) ? records.get(key) : readOne(key)),
     async save(key, record) {
       // Anything less could bring back a spent redraw after a loss of power.
       const transaction = (await database()).transaction(store, "readwrite", { durability: "strict" });
@@ -100,7 +103,7 @@ export async function openRecords(name: string): Promise<Pick<BrowserHost, "lock
         transaction.oncomplete = resolve;
         transaction.onabort = () => reject(transaction.error ?? new Error("IndexedDB aborted a write"));
       });
-      if (key < firstPage) records.set(key, record);
+      if (usualNames().includes(key)) records.set(key, record);
     },
   };
 }
