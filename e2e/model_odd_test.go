@@ -48,7 +48,10 @@ const oddTemplate = `{%- for t in tools or [] %}{{ '<|im_start|>system\n' + (t |
 {%- endfor %}
 {%- if add_generation_prompt %}{{ '<|im_start|>assistant\n' + ('<think>\n\n</think>\n\n' if enable_thinking is false else '') }}{% endif %}`
 
-var placeInList = regexp.MustCompile(`\[\d+\]`)
+var (
+	placeInList = regexp.MustCompile(`\[\d+\]`)
+	errGivenUp  = errors.New("given up")
+)
 
 func TestOddRequestsEndNoLlama(t *testing.T) {
 	weights, projector, vocabulary := tinymodel.WriteBytePairs(t, "<think>", "</think>", "<tool_call>", "</tool_call>")
@@ -81,14 +84,12 @@ func playOddRequests(t *testing.T, f *fleet, server oddrequests.Server, pid int)
 	steady.Go(func() { chatSteadily(ctx, t, chatting) })
 
 	var mu sync.Mutex
-	outcomes := map[string]int{}
+	outcomes := map[string][]string{}
 	note := func(name string, body []byte, err error, allowed ...problem.Code) {
 		outcome := "answered"
-		if errors.Is(err, context.DeadlineExceeded) {
-			outcome = "given up"
-		} else if err != nil {
+		if err != nil {
 			outcome = fmt.Sprintf("%.80s", placeInList.ReplaceAllString(err.Error(), "[]"))
-			if !slices.ContainsFunc(allowed, func(code problem.Code) bool { return errors.Is(err, code) }) {
+			if !errors.Is(err, errGivenUp) && !slices.ContainsFunc(allowed, func(code problem.Code) bool { return errors.Is(err, code) }) {
 				t.Errorf("%s got %v: %.2000s", name, err, body)
 			}
 		}
@@ -98,7 +99,7 @@ func playOddRequests(t *testing.T, f *fleet, server oddrequests.Server, pid int)
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		outcomes[outcome]++
+		outcomes[outcome] = append(outcomes[outcome], name)
 	}
 	ends, seeds := server.Ends(), uint64(shortOddSeeds)
 	var nextEnd, played atomic.Uint64
@@ -118,11 +119,13 @@ func playOddRequests(t *testing.T, f *fleet, server oddrequests.Server, pid int)
 				if dice := rand.New(rand.NewPCG(seed, 1)); dice.IntN(8) == 0 {
 					wait = time.Duration(dice.Int64N(int64(200 * time.Millisecond)))
 				}
-				asking, giveUp := context.WithTimeout(t.Context(), wait)
+				// This is a cancel, since a phone that knows its deadline may give up a moment before it.
 				body := server.Request(seed)
+				asking, giveUp := context.WithCancel(t.Context())
+				timer := time.AfterFunc(wait, giveUp)
 				err := postChat(asking, phone, body, 1<<30)
-				if giveUp(); err != nil && errors.Is(asking.Err(), context.DeadlineExceeded) {
-					err = asking.Err()
+				if giveUp(); !timer.Stop() && err != nil {
+					err = errGivenUp
 				}
 				// A model of noise, or one under wild biases, often writes what is no text.
 				note(fmt.Sprint("seed ", seed), body, err, problem.Rejected, problem.Truncated, problem.EmptyAnswer, problem.ModelFailed, problem.Busy)
@@ -136,7 +139,8 @@ func playOddRequests(t *testing.T, f *fleet, server oddrequests.Server, pid int)
 		t.Errorf("after the last request the server lives: %v, and a question got %v", alive(pid), err)
 	}
 	for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
-		t.Logf("%6d %s", outcomes[outcome], outcome)
+		names := outcomes[outcome]
+		t.Logf("%6d %s, such as %s", len(names), outcome, strings.Join(names[:min(len(names), 3)], ", "))
 	}
 }
 
