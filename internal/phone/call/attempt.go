@@ -31,6 +31,7 @@ type heldToken struct {
 	state tokenState
 	home  pool.Tag // of that token, or of the one that is awaited
 	*carriers
+	refusedIn uint32 // the epoch that was in use when a gateway first refused the token, or 0
 }
 
 // carriers are the messages that carry one token.
@@ -83,10 +84,18 @@ func Listed(t device.Token, m *manifest.Manifest) bool {
 	return wallet.Usable(&device.Wallet{Tokens: []device.Token{t}}, m, wallet.HomeOf(t)) > 0
 }
 
+// keyHasCome reports whether the key in use may have come for a fault of the present token's shard: the view has withdrawn the token,
+// or has changed its key since the first refusal, or maps that key to other shards. A daily rotation before the fault does none of these.
+func (c *Call) keyHasCome() bool {
+	m := c.device.manifest
+	own, _ := m.LedgerEpoch(manifest.Tokens, c.token.Epoch)
+	inUse, _ := m.LedgerEpoch(manifest.Tokens, m.Token.Epoch)
+	return !Listed(c.token.Token, m) || c.token.refusedIn < m.Token.Epoch || !slices.Equal(own.Shards, inUse.Shards)
+}
+
 // hasOtherShards reports whether another token might lie on another shard of the ledger than the present one.
-// Only a new key is worth a visit to the issuers.
 func (c *Call) hasOtherShards(newKey bool) bool {
-	if c.token.state == noToken || c.driver.Stock().Empty && !newKey {
+	if c.token.state == noToken {
 		return false
 	}
 	epoch, _ := c.device.manifest.LedgerEpoch(manifest.Tokens, c.token.Epoch)
@@ -117,7 +126,7 @@ type attempt struct {
 // seal verifies the recipient once more, and seals a new envelope to it.
 func (c *Call) seal(now Time, action question.Seal) {
 	c.verifyRecipient(now, 0, c.seat.recipient.Bundle(), func(now Time) {
-		if c.token.state == tokenUnused && !Listed(c.token.Token, c.device.manifest) {
+		if c.token.state != noToken && !Listed(c.token.Token, c.device.manifest) {
 			c.token.state = noToken
 			c.NoToken(now, question.Fault{Superseded: true})
 			return

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -185,7 +186,10 @@ func (c *Call) judge(r *Request, result Result) question.Fault {
 		return question.Fault{Cause: question.Outdated}
 	}
 	fault.ByGateway, fault.Spent = true, message.Paying && !result.unspent
-	fault.Superseded = c.device.manifest != nil && c.token.Epoch < c.device.manifest.Token.Epoch
+	if m := c.device.manifest; m != nil && (fault.Cause == question.Shard || fault.Cause == question.Token) {
+		c.token.refusedIn, fault.Earlier = cmp.Or(c.token.refusedIn, m.Token.Epoch), c.token.Epoch < m.Token.Epoch
+		fault.Superseded, fault.LastToken = fault.Earlier && c.keyHasCome(), c.driver.Stock().Empty
+	}
 	// A node that has sent a chunk seals its "busy". To believe a gateway's would start the question a second time.
 	if fault.Cause == question.Busy && !message.Paying {
 		fault.Cause = question.Path

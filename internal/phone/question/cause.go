@@ -49,8 +49,10 @@ type Fault struct {
 	Replaced, ByTCP bool
 	// Expired says that the token's key has ended, which the question's view may not show yet.
 	Expired bool
-	// Superseded says that the question's view has a later key in use than the token's.
-	Superseded bool
+	// Earlier says that the question's view has a later key in use than the token's. Superseded adds that this key may be the one that cures the fault.
+	Earlier, Superseded bool
+	// LastToken says that another token would cost a visit to the issuers, which only a new key is worth.
+	LastToken bool
 	// Outage says that the relay has no gateway in order, or the gateway no ledger. It may hold back a draw, and excuses none.
 	Outage bool
 	// Behind says that the server's view is cosigned, and older than the device's.

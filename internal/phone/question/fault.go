@@ -358,8 +358,9 @@ func (m *Machine) failToken(now time.Time, f Facts, r *request, fault Fault) {
 	// there is time, one for each key, since a break beside a stopped shard brings two. So does the last attempt.
 	// A gateway that says "expired" has seen the new key, so the question's view soon will.
 	keyIsDue := fault.Cause == Shard || fault.Expired && now.Sub(m.expiredAt) < 2*timing.ViewLag
-	awaitsKey := (left == 1 || left > 1 && m.tokens == maxTokens-2) && keyIsDue && !fault.Superseded && m.limit(f).Sub(now) > admitBy
-	if !m.seat.sealed || m.seat.held || awaitsKey || fault.Cause == Shard && left == 0 {
+	keyCame := fault.Superseded || fault.Earlier && now.Sub(m.backOff.progress) >= timing.NewTokenKey
+	awaitsKey := (left == 1 || left > 1 && m.tokens == maxTokens-2) && keyIsDue && !keyCame && m.limit(f).Sub(now) > admitBy
+	if !m.seat.sealed || m.seat.held || awaitsKey || fault.Cause == Shard && (left == 0 || fault.LastToken && !keyCame) {
 		misses := m.seat.misses
 		if m.failPath(now, f, r, fault); !m.seat.held && now.Sub(m.backOff.progress) < timing.NewTokenKey {
 			m.seat.misses = misses // The region serves, so the question pays no redraw to leave it.
