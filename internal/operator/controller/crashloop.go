@@ -58,9 +58,10 @@ func (all *uptimes) note(now time.Time, life lives.Life, votes bool) time.Durati
 	return 0
 }
 
-// hasOneKeyLeft reports whether, after one more change of the token key, phones would follow no other at once.
+// hasOneKeyLeft reports whether phones would follow one more change of the token key now, and no other at once after it.
 func (l *leader) hasOneKeyLeft(d *draft) bool {
-	s := l.cfg.Controller.succession(d.manifest, api.TokenKey)
+	s, now := l.cfg.Controller.succession(d.manifest, api.TokenKey), l.witnessed()
+	hasOne := !now.Before(s.mayChange(d.root))
 	s.charge(d.now, d.root)
-	return l.witnessed().Before(s.mayChange(d.root))
+	return hasOne && now.Before(s.mayChange(d.root))
 }

@@ -38,7 +38,9 @@ func (l *leader) answerBreak(d *draft, s *succession, shards verdict) {
 	default:
 		shards.leftOut = nil // such a shard may be back in a moment, and no key changes for it now
 	}
-	if !s.standIn && len(s.previous) > 0 && mostlyLost(d.manifest, s.previous[0].Epoch, shards.leftOut) {
+	// A phone whose key is unlisted tries the one in use, so that must not be waiting for a successor itself.
+	awaitsKey := shards.broken && successor.Key == nil
+	if !s.standIn && !awaitsKey && len(s.previous) > 0 && mostlyLost(d.manifest, s.previous[0].Epoch, shards.leftOut) {
 		s.previous = nil // so that phones do not try one worthless token after another
 	}
 }

@@ -23,6 +23,8 @@ type verdict struct {
 	policy Policy
 	// needsKey says that a shard of the epoch in use will take none of its tokens, and that a new epoch would cure that.
 	needsKey bool
+	// broken says that such a shard has had a break, whether or not it is back.
+	broken bool
 	// settling says why the hour's last key is kept from a shard that needs it, or is empty.
 	settling string
 	// leftOut has the shards that an epoch which began now would not get.
@@ -84,12 +86,16 @@ func (t *shardTrial) judgeRegion(region Region, inUse spendable.Shards, next []u
 	}
 	soundNext := slices.ContainsFunc(next, func(shard uint16) bool { return !slices.Contains(unsound, shard) })
 	canSpare := soundNext && 2*len(unsound) <= len(shards)
+	// A shard without the key in use gets the next only if it is sound, or if the region would have no other.
+	keepsOne := soundNext || overlap(next, inUse.Mapped)
 	t.anyReady = t.anyReady || soundNext
 
 	for _, shard := range shards {
 		life, isMapped := t.record.Of(t.m, shard), slices.Contains(inUse.Mapped, shard)
 		refuses := isMapped && !slices.Contains(inUse.Taking, shard)
-		switch back := isMapped && life.First > epoch && w.shard(shard).Votes(t.at, life); {
+		broken := isMapped && life.First > epoch
+		t.broken = t.broken || broken
+		switch back := broken && w.shard(shard).Votes(t.at, life); {
 		case back && settling[shard] > 0 && !canSpare:
 			t.settling = cmp.Or(t.settling, fmt.Sprintf("the hour's last key waits until shard %d, which keeps breaking, has stayed up for %v", shard, settling[shard].Round(time.Second)))
 		case back:
@@ -98,9 +104,10 @@ func (t *shardTrial) judgeRegion(region Region, inUse spendable.Shards, next []u
 			}
 			// The other shards get the time to show that they still vote, and so get the next epoch with its key.
 			t.needsKey = t.needsKey || t.at.Sub(w.broke) > founding.ReportEvery
-		case !canSpare || !slices.Contains(unsound, shard):
-		case !isMapped && !life.TrustsDisks(): // replicas in life 0 may be of a release that sends no reports
+		case !slices.Contains(unsound, shard):
+		case !isMapped && keepsOne && !life.TrustsDisks(): // replicas in life 0 may be of a release that sends no reports
 			t.leftOut = append(t.leftOut, shard)
+		case !canSpare:
 		case w.shard(shard).Returning(t.at, life): // founding its next life takes seconds more, and loses no token
 		case saidStopped(shard), refuses && life.Last < epoch: // only a shard that this leader hears gets the epoch
 			if t.stopped[shard] = cmp.Or(w.stopped[shard], t.at); t.at.Sub(t.stopped[shard]) >= mapAwayAfter {
@@ -109,7 +116,7 @@ func (t *shardTrial) judgeRegion(region Region, inUse spendable.Shards, next []u
 		}
 		switch {
 		case !slices.Contains(next, shard) || slices.Contains(t.leftOut, shard):
-		case isMapped && life.First > epoch: // answerBreak brings the key for a break, and makes up for the lost tokens
+		case broken: // answerBreak brings the key for a break, and makes up for the lost tokens
 			t.unready = append(t.unready, shard)
 		case life.TrustsDisks(): // it takes every epoch unasked
 		case refuses || len(inUse.Taking) == 0: // there is nothing to lose by the next key

@@ -88,3 +88,19 @@ func TestARegionThatIsNotHeardHoldsUpOneRotationForADay(t *testing.T) {
 		}
 	})
 }
+
+func TestAShardThatIsLeftOutStaysOutThoughTheOthersPauseAsTheKeyChanges(t *testing.T) {
+	withShards(t, 2, func(s ledgerStory) {
+		s.shards[1].down = true
+		s.passHeard(time.Hour)
+		s.run(time.Minute)
+		s.passHeard(2 * time.Hour)
+		s.shards[0].down = true
+		s.run(5 * time.Second)
+		before := s.m.Token.Epoch
+		_, err := s.order(api.Rotation{Kind: api.TokenKey, Stolen: true, ID: "theft"})
+		if err != nil || s.m.Token.Epoch == before || !slices.Equal(s.mapped(), []uint16{0}) {
+			s.t.Fatalf("epoch %d is on shards %v: %v", s.m.Token.Epoch, s.mapped(), err)
+		}
+	})
+}

@@ -100,7 +100,7 @@ func (c *Call) hasOtherShards(newKey bool) bool {
 	}
 	epoch, _ := c.device.manifest.LedgerEpoch(manifest.Tokens, c.token.Epoch)
 	regional := slices.Contains(epoch.Shards, math.MaxUint16) // Only servers read each region's shards.
-	return len(epoch.Shards) > 1 || regional || newKey && !Listed(c.token.Token, c.device.manifest)
+	return len(epoch.Shards) > 1 || regional || newKey
 }
 
 type attemptState uint8

@@ -310,8 +310,8 @@ func (m *Machine) planSeat(now time.Time, f Facts) Action {
 		Guard: guarded,
 		// A low budget shows only once the seat has been busy, or it would mark all of the device's questions.
 		Patient: m.later || m.attempts == m.call.MaxAttempts || (m.daily || f.Redraws < 2) && !m.seat.busySince.IsZero(),
-		// A later turn keeps the view fresh for the next one. After a failure, the view may show that the seat is out.
-		WithView: guarded || m.later && f.View.Age > timing.DrawAge || m.backOff.failures > 0 && f.View.Age > newsAge && !f.Strained,
+		// A later turn keeps the view fresh for the next one. After a failure, the view may show that the seat is out, or a new key.
+		WithView: guarded || m.later && f.View.Age > timing.DrawAge || m.backOff.failures > 0 && f.View.Age > newsAge && (!f.Strained || m.reason.Cause == Shard),
 	})
 }
 

@@ -2,7 +2,9 @@ package fleet_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -74,5 +76,35 @@ func TestAPhoneWithItsLastTokenOnAStoppedShardWaitsInItsRegionForTheNextKey(t *t
 		if asking.Wait(); paid.Load() > 0 {
 			t.Errorf("%d redraws were paid", paid.Load())
 		}
+	})
+}
+
+func TestAPhoneGivesUpAnEarlierKeysTokenWhoseRetiringShardHasStopped(t *testing.T) {
+	edit := func(top *topology.Topology) { agedKeys(top); top.Controller.Shards = []uint16{0} }
+	fleet.Run(t, fleet.Options{Edit: edit, Size: topology.Size{Shards: 2}}, func(f *fleet.Fleet) {
+		phone := f.NewPhone(fleet.PhoneOptions{})
+		// The day's quota lies on the old shard too, so the phone must have its reserve for the next key before that stops.
+		f.Must(fleet.Await(10*time.Minute, func() error {
+			phone.MustAsk()
+			time.Sleep(10 * time.Second)
+			return device.Update(context.Background(), phone.Storage, func(st *device.State) error {
+				has := func(epoch uint32) bool {
+					return slices.ContainsFunc(st.Wallet.Tokens, func(t device.Token) bool { return t.Epoch == epoch })
+				}
+				if !has(1) || !has(2) {
+					return errors.New("the wallet lacks the tokens of one key")
+				}
+				return nil
+			})
+		}))
+		f.UseShards(1)
+		time.Sleep(10 * time.Second)
+		rotate(f)
+		awaitTokenEpoch(f, 2, 10*time.Second)
+		for _, m := range shardOf(f, 0) {
+			m.Stop()
+		}
+		time.Sleep(5 * time.Second)
+		phone.MustAsk()
 	})
 }
