@@ -51,6 +51,18 @@ var bugs = []struct {
 		Name: "the node opens an envelope twice", File: "node/keys.go",
 		Sound: "k.seen[id] = struct{}{}",
 	}, map[string]string{"server/scenario/gateway": "TestAnEnvelopeOpensOnce"}},
+	{overlay.Patch{
+		Name: "the phone's gate lets bytes leave for a revoked release", File: "phone/call/gate.go",
+		Sound: "return question.Revoked", Broken: "return question.Open",
+	}, map[string]string{"phone/scenario": "TestNothingLeavesForAReleaseThatItsProcessKnowsToBeRevoked"}},
+	{overlay.Patch{
+		Name: "a recall draws as a new question does", File: "phone/call/seat.go",
+		Sound: "c.question = q\n", Broken: "q.Recall = nil\nc.question = q\n",
+	}, map[string]string{"phone/scenario": "TestTheAdversaryWinsNoFreeDraw"}},
+	{overlay.Patch{
+		Name: "a question that waits pins no prepared draw", File: "phone/call/seat.go",
+		Sound: "c.seat.waitsUntil = st.Draws.Await(asked.Wall, draw.MaxFlight)",
+	}, map[string]string{"phone/scenario": "TestTheAdversaryHasNoSayInAPreparedDrawsFate"}},
 }
 
 // With -short it only checks that each bug still fits the code.
