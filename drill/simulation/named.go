@@ -46,10 +46,10 @@ func (u *user) comeBack(ctx context.Context, ask client.Question, first *client.
 	return io.MultiReader(bytes.NewReader(start), again), again, nil
 }
 
-// recall tries until it has the answer, or the client has found that lost. The client then draws for a new question, which recall stops.
+// recall tries until it has the answer, or the client has found that lost. The client then asks anew, which recall stops.
 func (u *user) recall(ctx context.Context, ask client.Question) (*client.Stream, error) {
 	ctx, stop := context.WithCancelCause(ctx)
-	ctx = context.WithValue(ctx, questionKey{}, &question{drawn: func() { stop(errLost) }})
+	ctx = context.WithValue(ctx, questionKey{}, &question{asksAnew: func() { stop(errLost) }})
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
 		if stream, err := u.Stream(ctx, ask); err == nil {
 			return stream, nil

@@ -36,11 +36,15 @@ func (r *run) newUser() *user {
 			r.history.Add(&record.Accepted{Device: u.device, At: r.now(), Checkpoint: record.Checkpoint{Size: v.Size, Root: v.Root}})
 		},
 		Draw: during(func(q *question, d client.Draw) {
-			if q.Draws = append(q.Draws, direct.DrawOf(d)); q.drawn != nil {
-				q.drawn()
+			if q.Draws = append(q.Draws, direct.DrawOf(d)); q.asksAnew != nil && d.Kind != client.Remembered {
+				q.asksAnew()
 			}
 		}),
-		Seal: during(func(q *question, s client.Seal) { q.Attempts = append(q.Attempts, direct.AttemptOf(s, r.now())) }),
+		Seal: during(func(q *question, s client.Seal) {
+			if q.Attempts = append(q.Attempts, direct.AttemptOf(s, r.now())); q.asksAnew != nil {
+				q.asksAnew()
+			}
+		}),
 		Outcome: during(func(q *question, o client.Outcome) {
 			if direct.EndAttempt(q.Attempts, o, text(o.Err)) {
 				r.tokens.add(q.ID, o.Seal.Token)
@@ -56,7 +60,7 @@ type question struct {
 	record.Question
 	// measurement is that of the release which began to answer.
 	measurement string
-	drawn       func() // if set, follows each draw
+	asksAnew    func() // if set, follows each new envelope, and each seat but a retry's own
 }
 
 type questionKey struct{}
