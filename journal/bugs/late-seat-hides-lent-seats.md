@@ -9,3 +9,5 @@
 **Fix.** A pool's own release is the newest that half of its seats have reached, and every seat that is ahead of it must be named in a trial. A seat that catches up changes nothing. Each seat keeps its own stint, which ends only when it returns or an unsigned seat follows it. A seat that is found on a signed trial's release gets one, however it came there.
 
 **Test.** `monitor.TestEveryUnsignedLoanAlertsAndNoSignedOneDoes`, on 48 seeded histories, and `TestATrialThatDipsTheFleetMayStillEnd`. Two earlier tests of attacks now expect `lent-seat` beside their other alerts.
+
+**The fix's first form** left a trial's seats out of the count once an unsigned seat had passed them, so a loan of half the other seats looked like the pool's own release. A second independent test, by a model, showed that (`signed-trial-hides-lent-seats`). They now count for the release that they came from, unless every seat has followed: `TestATrialsSeatsHideNoLoanOfALaterRelease`.

@@ -11,3 +11,5 @@
 **Test.** `provision.TestOnlyTheKeysThatMachinesUseAreRenewed` and `TestARenewalNamesTheMachinesThatItCouldNotAsk`.
 
 **Cost.** One handshake with each machine at each run, 512 at a time, and 3 s for each batch that has a silent one.
+
+**The fix's first form** compared only the keys that the same job kept. A second independent test, by a model, showed that `provision rotate` checks in an earlier job, and so still renewed the stolen keys (`old-backup-rotation-restores-stolen-keys`). The check now reads the folders itself. That test also showed that the manual's firewall let the relays' and the witnesses' desks reach none of their machines, so its table has a new row.

@@ -13,3 +13,7 @@ Three other ways lost. Finishing the visit in the background does nothing for a 
 **Test.** `wallet.TestABatchWhoseReplyWasLostIsAskedForAgain`, `TestAKillAtAnySaveLosesNoBatchAndStoresNoneTwice`, `TestProcessesThatBuyTogetherLoseNoBatchAndStoreNoneTwice` and `TestAnOrderIsDroppedAfterARestoreOrUnderANewKey`.
 
 **Cost.** Two more saves for each batch. An order is dropped when the token key changes, since a phone asks under one key only. If the user signs in to another account in between, an issuer sees one request from both.
+
+**The fix's first form** caused two bugs, which a second independent test, by a model, found. A folder that was restored from before its first batch showed no sign of that to the wallet, which sent the order again and used spent tokens (`restored-order-spends-tokens-again`). Orders now go wherever the device finds its stamp missing: `TestAnOrderInAFoldersBackupIsNotSentAgain`. And the refusal of an open order for the reserve failed the question that had sent it: `TestTheRefusalOfAnOpenOrderFailsNoQuestion`.
+
+**Still open.** With two orders open, a kill between the two saves that store one voids the other (`second-kill-voids-open-order`). Marking the other as good for the next count beforehand is unsafe on a full disk, where its own closing could then not be recorded.

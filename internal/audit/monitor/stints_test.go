@@ -85,3 +85,34 @@ func TestATrialThatDipsTheFleetMayStillEnd(t *testing.T) {
 	w.wave(0, 10, 1, 0)
 	w.wantAlerts(w.once())
 }
+
+func TestATrialsSeatsHideNoLoanOfALaterRelease(t *testing.T) {
+	for lent := 10; lent < 14; lent++ {
+		w := newWorld(t, 14)
+		w.rotate(0, 72*time.Hour, 1)
+		w.publish(w.NewRelease("second"))
+		w.publish(w.NewRelease("third"))
+		w.once()
+		w.tryRelease(1, w.Root.RootThreshold)
+		for seat := range lent + 1 {
+			w.wave(seat, seat+1, 0, uint8(1+seat/10))
+		}
+		w.once()
+		w.wait(11 * time.Minute)
+		w.wantAlerts(w.once(), monitor.KindLent)
+	}
+}
+
+func TestAPoolMayFollowATrialOfMostOfItsSeats(t *testing.T) {
+	w := newWorld(t, 14)
+	w.rotate(0, 72*time.Hour, 1)
+	w.publish(w.NewRelease("second"))
+	w.once()
+	w.try(w.Root.RootThreshold)
+	for seat := range 14 {
+		w.wave(seat, seat+1, 0, 1)
+	}
+	w.once()
+	w.wait(11 * time.Minute)
+	w.wantAlerts(w.once())
+}

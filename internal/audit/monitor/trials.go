@@ -57,22 +57,27 @@ func (a *poolAudit) isOwn(release attest.Measurement, now time.Time) bool {
 
 // ownRelease returns the Entry of the pool's own release: the newest that half of its listed seats have reached.
 // A seat that runs a signed trial has reached only the release that it came from, and does not count if that is unknown.
+// But a release that every listed seat has reached is the pool's, signed or not.
 func (a *poolAudit) ownRelease(m *manifest.Manifest, now time.Time) uint64 {
 	var reached []uint64
+	oldest := uint64(math.MaxUint64)
 	for release, seats := range a.seatsByRelease(m) {
+		if seats.Len() > 0 {
+			oldest = min(oldest, release.Entry)
+		}
 		signed := a.trials.Find(release.Measurement, now).Seats
 		for _, seat := range seats.Seats() {
 			if s, known := a.Fleet.Stints[seat]; !signed.Has(seat) {
 				reached = append(reached, release.Entry)
-			} else if known && !s.Over {
+			} else if known {
 				reached = append(reached, s.From)
 			}
 		}
 	}
 	if slices.Sort(reached); reached == nil {
-		return math.MaxUint64
+		return oldest
 	}
-	return reached[len(reached)/2]
+	return max(oldest, reached[len(reached)/2])
 }
 
 // seatsByRelease returns the pool's listed seats.

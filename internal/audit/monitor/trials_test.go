@@ -16,10 +16,12 @@ import (
 )
 
 // try logs an approval with a trial of the newest release on the first ten seats for a day, which so many keys sign.
-func (w *world) try(keys int) {
+func (w *world) try(keys int) { w.tryRelease(len(w.Log.Manifest().Releases)-1, keys) }
+
+func (w *world) tryRelease(release, keys int) {
 	w.Log.Update(func(m *manifest.Manifest) {
 		w.Approve(m)
-		signed := trials.Signed{List: trials.List{{Release: m.Releases[len(m.Releases)-1], Seats: manifest.FirstSeats(10), End: w.now().Add(24 * time.Hour)}}}
+		signed := trials.Signed{List: trials.List{{Release: m.Releases[release], Seats: manifest.FirstSeats(10), End: w.now().Add(24 * time.Hour)}}}
 		for _, key := range w.Offline[:keys] {
 			drafting.SignTrials(&signed, m.Approval, w.Root.Fleet, key)
 		}

@@ -76,9 +76,6 @@ func (c *certifier) certify(path string, fits func(*x509.Certificate) bool, issu
 	pair := c.existing(path)
 	old, err := tls.X509KeyPair(pair, pair)
 	keepsKey := err == nil && !c.opts.NewKeys && fits(old.Leaf) && old.Leaf.CheckSignatureFrom(c.cert) == nil
-	if keepsKey {
-		c.keptKeys[path] = old.Leaf
-	}
 	var cert, key []byte
 	switch {
 	case !keepsKey:

@@ -3,7 +3,6 @@ package provision
 import (
 	"bytes"
 	"crypto/rand"
-	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -37,8 +36,6 @@ type job struct {
 	// records are the public files that must never be made anew once they exist.
 	records         []string
 	removals, notes []string
-	// keptKeys has each certificate whose key the step keeps, as it was before the step, by its path.
-	keptKeys map[string]*x509.Certificate
 }
 
 type file struct {

@@ -31,7 +31,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	if err != nil {
 		j.checkFirstRegion(j.provisionedFirstRegion())
 		j.checkMachines()
-		j.checkKeptKeys()
+		j.checkKeysInUse()
 		j.uncompared("no relay shows a running fleet", err)
 		return
 	}
@@ -51,7 +51,7 @@ func (j *job) checkNotOutdated(mends StagedKey) {
 	j.checkOpenShards(fleet.Homes)
 	j.checkMachines()
 	j.checkWitnessAuthorities()
-	j.checkKeptKeys()
+	j.checkKeysInUse()
 	logged := fleet.digestKeys()
 	if j.party != Operator || mends == DigestKey || len(logged) == 0 {
 		return

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -62,9 +61,8 @@ func (j *job) checkSameMachine(m topology.Machine, was place) {
 
 // placeInFolder returns what a machine's certificate and config show of its place.
 func (j *job) placeInFolder(m topology.Machine) (was place) {
-	pair := j.existing(machineFile(m.Name, fabricCertFile))
-	if cert, err := tls.X509KeyPair(pair, pair); err == nil {
-		holder := mtls.HolderOf(cert.Leaf)
+	if cert := j.certificateIn(m.Name, fabricCertFile); cert != nil {
+		holder := mtls.HolderOf(cert)
 		was.Generation, was.Seats = holder.Generation, holder.Seats
 	} else {
 		was.Generation = uint32(m.Generation)

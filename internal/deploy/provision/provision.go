@@ -128,7 +128,7 @@ func run(f Folder, t *topology.Topology, p Party, opts Options, step func(*job))
 	if !slices.Contains(parties, p) {
 		return fmt.Errorf("party %q is none of %q", p, parties)
 	}
-	j := &job{folder: f, topology: t, party: p, opts: opts, keptKeys: map[string]*x509.Certificate{}}
+	j := &job{folder: f, topology: t, party: p, opts: opts}
 	j.development = j.isDevelopment()
 	if !j.development {
 		if err := t.CheckProduction(j.stayingReplicas()...); err != nil {

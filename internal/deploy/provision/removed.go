@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"crypto/tls"
 	"fmt"
 	"maps"
 	"os"
@@ -108,8 +107,6 @@ func (j *job) updateRegister() register {
 	for _, key := range slices.Sorted(maps.Keys(r)) {
 		_, name, _ := strings.Cut(key, "/")
 		switch was, is := before[key].removed(), r[key].removed(); {
-		case j.opts.RenewAll && is && !was:
-			j.check(fmt.Errorf(`nothing was changed, since the topology lacks %s, and a renewal removes nothing. Use the newest, or run "provision machines" first`, name))
 		case was && !is:
 			j.note(fmt.Sprintf("%s was removed earlier. It comes back with a new key, and its old certificates stay refused", name))
 		case is && !was:
@@ -137,6 +134,11 @@ func (j *job) applyTopology(p Party, r register) {
 			// The register may be a backup that has missed some of the replacements, each of which got a certificate.
 			r[key] = registered(m, entry.Generation+uint32(m.Generation-entry.Replaced))
 		case !present && !entry.removed():
+			// The operator may have refused a relay before the relays' party has provisioned.
+			if j.opts.RenewAll && (j.party != Operator || j.refusedRelays()[name] <= entry.Generation) {
+				j.check(fmt.Errorf(`nothing was changed, since the topology lacks %s, and a renewal removes nothing. Use the newest. `+
+					`If it has been removed, the party %q must first run "provision machines", and send its public files`, name, p))
+			}
 			r[key] = registration{Generation: entry.Generation + 1, Replaced: entry.Replaced, RemovedUntil: j.lastExpiry(name)}
 		}
 	}
@@ -178,9 +180,8 @@ func (j *job) registerOfFolders() register {
 // lastExpiry returns a time by which every certificate of a machine has expired, with a day to spare.
 func (j *job) lastExpiry(name string) time.Time {
 	last := time.Now().Add(j.certificateLife())
-	pair := j.existing(machineFile(name, fabricCertFile))
-	if cert, err := tls.X509KeyPair(pair, pair); err == nil && cert.Leaf.NotAfter.After(last) {
-		last = cert.Leaf.NotAfter
+	if cert := j.certificateIn(name, fabricCertFile); cert != nil && cert.NotAfter.After(last) {
+		last = cert.NotAfter
 	}
 	return last.Add(24 * time.Hour).UTC().Truncate(time.Second)
 }

@@ -30,12 +30,9 @@ func TestARenewalKeepsEachKeyAndLeavesOutARemovedMachine(t *testing.T) {
 		before[path] = load(path)
 	}
 	top.Machines = slices.DeleteFunc(top.Machines, func(m topology.Machine) bool { return m.Name == "gateway-3" })
+	must(t, Machines(f, top, Operator, Options{}))
 	listed := map[mtls.RenewalID][]byte{}
 	for _, p := range []Party{Relays, Operator} {
-		if p == Operator {
-			refuses(t, f, "lacks gateway-3, and a renewal removes nothing", func() error { return Machines(f, top, p, Options{RenewAll: true}) })
-			must(t, Machines(f, top, p, Options{}))
-		}
 		must(t, Machines(f, top, p, Options{RenewAll: true}))
 		list, err := os.ReadFile(f.Certificates(p))
 		must(t, err)
@@ -87,7 +84,9 @@ func TestOnlyTheKeysThatMachinesUseAreRenewed(t *testing.T) {
 				refuses(t, backup, "later keys than it has: "+name, func() error { return Machines(backup, top, party, after) })
 				must(t, Machines(f, top, party, after))
 			}
-			after.RenewAll, after.NewKeys = false, true
+			after.RenewAll = false
+			refuses(t, backup, "later keys than it has: "+name, func() error { return Advance(backup, top, party, TLSAuthority, Introduce, after) })
+			after.NewKeys = true
 			must(t, Machines(backup, top, party, after))
 		})
 	}
@@ -114,4 +113,15 @@ func TestAPlatformLeavesOnlyOnceItsSeatsAreRetired(t *testing.T) {
 	refuses(t, f, "the topology lacks seat 1", func() error { return Machines(f, without(platform.Name), Operator, fleetOf(fleet)) })
 	fleet.Retired = manifest.NewRoster(1)
 	must(t, Machines(f, without(platform.Name), Operator, fleetOf(fleet)))
+}
+
+func TestARenewalRemovesNoMachineOfEitherParty(t *testing.T) {
+	for _, name := range []string{"gateway-3", "relay-3"} {
+		f, _ := provisioned(t)
+		for _, p := range []Party{Relays, Operator} {
+			refuses(t, f, "lacks "+name+", and a renewal removes nothing", func() error { return Machines(f, without(name), p, Options{RenewAll: true}) })
+		}
+		must(t, Machines(f, without(name), Operator, Options{}))
+		must(t, Machines(f, without(name), Operator, Options{RenewAll: true}))
+	}
 }

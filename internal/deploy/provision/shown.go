@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -41,15 +42,18 @@ func (j *job) askCertificates(addrs func(topology.Machine) []string) (all []show
 	return all
 }
 
-// checkKeptKeys compares the keys that the step keeps with those that the machines use.
+// checkKeysInUse compares the keys in the machines' folders with those that the machines use, unless the step replaces them all.
 //
 // A machine with a later key shows that the folder is a backup, whose keys may have been replaced because they were stolen.
 // One with an earlier key has not been given its folder, and could not use a renewal.
-func (j *job) checkKeptKeys() {
+func (j *job) checkKeysInUse() {
+	if j.opts.NewKeys {
+		return
+	}
 	kept := map[string]*x509.Certificate{} // by address
 	shown := j.askCertificates(func(m topology.Machine) (addrs []string) {
 		for file, addr := range map[string]string{fabricCertFile: m.Addr(), publicCertFile: m.DirectPublicAddr()} {
-			if cert := j.keptKeys[machineFile(m.Name, file)]; cert != nil {
+			if cert := j.certificateIn(m.Name, file); cert != nil && (file == fabricCertFile || m.PublicCert == "") {
 				kept[addr], addrs = cert, append(addrs, addr)
 			}
 		}
@@ -87,6 +91,13 @@ func (j *job) checkKeptKeys() {
 	case len(silent) > 0:
 		j.note(fmt.Sprintf("these machines did not answer, and can fetch their renewals only if they have their latest folders: %s", listOf(silent)))
 	}
+}
+
+// certificateIn returns one that is in a machine's folder beside its key, or nil.
+func (j *job) certificateIn(machine, file string) *x509.Certificate {
+	pair := j.existing(machineFile(machine, file))
+	parsed, _ := tls.X509KeyPair(pair, pair) // Provisioning replaces one that is damaged.
+	return parsed.Leaf
 }
 
 // listOf returns the first few of some machines' names.

@@ -12,6 +12,7 @@ const (
 	// ordersRecord holds ordersVersion (1), and then the Orders as JSON. One that is damaged or of a later version holds none.
 	ordersRecord  = "orders"
 	ordersVersion = 1
+	noOrders      = "\x01[]"
 )
 
 // An Order is a request for tokens that an issuer may have charged, and whose tokens the wallet has never held.
@@ -24,8 +25,6 @@ type Order struct {
 	Epoch uint32   `json:"epoch"`
 	// Sent is when a process last began to send it.
 	Sent time.Time `json:"sent"`
-	// AfterRestore says that the storage showed signs of a restore already when the order was made.
-	AfterRestore bool `json:"after_restore,omitempty"`
 	// Batches is the wallet's. The write that stores a batch raises that, and so voids every order: then the others are written again.
 	// So a crash at any step may lose a batch, but never stores one twice.
 	Batches uint32 `json:"batches"`

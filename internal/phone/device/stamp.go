@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 )
 
 // stampVersion is the first byte of the stamp record. The stamp follows, and then the wallet's Batches unless it has none.
@@ -40,8 +41,15 @@ func noteRestore(s Storage, st *State) (stamped bool, err error) {
 	if !latest {
 		st.Draws.Restored()
 	}
+	// The tokens of an order in a backup may have been used since.
+	behind := bytes.Compare(batches, own[stampSize:]) > 0
+	if !latest || behind {
+		if orders, err := s.Load(ordersRecord); err != nil || len(orders) > len(noOrders) && s.Save(ordersRecord, []byte(noOrders)) != nil {
+			return false, errors.Join(errors.New("cannot drop a backup's requests for tokens"), err)
+		}
+	}
 	// A Dir that has lost its stamp can tell whether its wallet is affected.
-	if _, isDir := s.(*Dir); !latest && !isDir || bytes.Compare(batches, own[stampSize:]) > 0 {
+	if _, isDir := s.(*Dir); !latest && !isDir || behind {
 		_ = updateRefills(s, func(r *Refills) { r.Failed = true }) // or a question fails, and notes that
 	}
 	return bytes.Equal(record, own), nil

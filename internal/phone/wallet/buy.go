@@ -38,7 +38,12 @@ func (r *Refiller) buy(ctx context.Context, m *manifest.Manifest, need Need, ren
 	}
 	fresh := &device.Order{Items: items, Home: r.Home, Epoch: m.Token.Epoch}
 	rand.Read(fresh.Seed[:])
-	err = r.send(ctx, m, account, fresh, renewal)
+	// The refusal of an open order, which may be for the reserve alone, says nothing of this one.
+	for range maxOrders + 1 {
+		if err = r.send(ctx, m, account, fresh, renewal); r.ordered == fresh.Seed || !errors.Is(err, problem.QuotaExceeded) {
+			break
+		}
+	}
 	// The last of the quota may have gone to a process that was killed a moment ago.
 	if errors.Is(err, problem.QuotaExceeded) && r.send(ctx, m, account, nil, renewal) == nil {
 		return nil
@@ -52,7 +57,7 @@ func (r *Refiller) send(ctx context.Context, m *manifest.Manifest, account strin
 	var order *device.Order
 	var listed bool
 	unstored, err := r.saveOrders(ctx, func(w *device.Wallet, open []device.Order) []device.Order {
-		if order, open = r.choose(open, m, known.Restored || known.Failed, fresh); order == nil {
+		if order, open = r.choose(open, m, fresh); order == nil {
 			return open
 		}
 		listed = slices.ContainsFunc(open, func(o device.Order) bool { return o.Seed == order.Seed })
@@ -96,12 +101,12 @@ func (r *Refiller) send(ctx context.Context, m *manifest.Manifest, account strin
 }
 
 // choose returns the order to send, or nil, and the orders that are then open.
-func (r *Refiller) choose(open []device.Order, m *manifest.Manifest, restored bool, fresh *device.Order) (*device.Order, []device.Order) {
+func (r *Refiller) choose(open []device.Order, m *manifest.Manifest, fresh *device.Order) (*device.Order, []device.Order) {
 	// Issuers repeat a request only a few times for nothing, so processes do not all send the same one.
 	abandoned := func(o device.Order) bool { return o.Seed == r.ordered || r.Now().Sub(o.Sent).Abs() > VisitLimit }
-	// A phone asks under one key only. An order in a backup may have given tokens that have since been used.
+	// A phone asks under one key only.
 	open = slices.DeleteFunc(open, func(o device.Order) bool {
-		return o.Epoch < m.Token.Epoch && abandoned(o) || restored && !o.AfterRestore
+		return o.Epoch < m.Token.Epoch && abandoned(o)
 	})
 	for i, o := range open {
 		if o.Home == r.Home && o.Epoch == m.Token.Epoch && (abandoned(o) || fresh == nil) {
@@ -110,7 +115,7 @@ func (r *Refiller) choose(open []device.Order, m *manifest.Manifest, restored bo
 		}
 	}
 	if fresh != nil && len(open) < maxOrders {
-		fresh.Sent, fresh.AfterRestore = r.Now(), restored
+		fresh.Sent = r.Now()
 		open = append(open, *fresh)
 	}
 	return fresh, open

@@ -1,12 +1,14 @@
 package wallet
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -99,7 +101,7 @@ func TestABatchWhoseReplyWasLostIsAskedForAgain(t *testing.T) {
 
 func TestAnOrderIsDroppedAfterARestoreOrUnderANewKey(t *testing.T) {
 	for name, meanwhile := range map[string]func(*phone){
-		"a restore": func(p *phone) { p.Failed(p.t.Context()) },
+		"a restore": func(p *phone) { _ = p.Storage.Save("stamp", nil) },
 		"a new key": func(p *phone) { p.change(func() { p.manifest = manifestOf(2) }) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -190,4 +192,42 @@ func TestVersion1OfAnOrderStillMakesTheSameRequest(t *testing.T) {
 	if sum := sha256.Sum256(request.Body()); hex.EncodeToString(sum[:8]) != "2b85044756be48b5" {
 		t.Errorf("its digest is %x", sum[:8])
 	}
+}
+
+func TestAnOrderInAFoldersBackupIsNotSentAgain(t *testing.T) {
+	folder, restored := filepath.Join(t.TempDir(), "state"), filepath.Join(t.TempDir(), "state")
+	run(t, func(p *phone) {
+		i := &till{phone: p, quota: 9, lose: true}
+		r := i.process(must(device.OpenDir(folder)))
+		_, _ = r.Await(p.t.Context(), false)
+		if err := errors.Join(os.CopyFS(restored, os.DirFS(folder)), os.Chmod(restored, 0o700)); err != nil {
+			p.t.Fatal(err)
+		}
+		used := must(r.Await(p.t.Context(), false))
+		time.Sleep(VisitLimit + time.Second)
+		backup := must(device.OpenDir(restored))
+		if i.held(backup, used, must(i.process(backup).Await(p.t.Context(), false))); i.batches() != 2 {
+			p.t.Errorf("%d batches were charged", i.batches())
+		}
+	})
+}
+
+func TestTheRefusalOfAnOpenOrderFailsNoQuestion(t *testing.T) {
+	run(t, func(p *phone) {
+		i := &till{phone: p, quota: 9, lose: true}
+		r := i.process(p.Storage)
+		var refused []byte
+		r.Exchange = func(ctx context.Context, request Request) error {
+			if refused == nil {
+				refused = request.Body
+			} else if bytes.Equal(request.Body, refused) {
+				return problem.QuotaExceeded
+			}
+			return i.exchange(ctx, request)
+		}
+		_ = r.Refill(p.t.Context())
+		if _, err := r.Await(p.t.Context(), false); err != nil {
+			p.t.Error(err)
+		}
+	})
 }
