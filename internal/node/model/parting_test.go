@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -62,4 +63,17 @@ func TestANodeDoesNotStartOnLlamaIfReasoningWouldPassForTheAnswer(t *testing.T) 
 	if _, _, err := startLlama(t, launch.Cache{}, "--model", model, "--chat-template-file", file); !errors.Is(err, errUnparted) {
 		t.Error(err)
 	}
+}
+
+// A parser such as qwen3 passes the node's sample, and does this when one event holds both the end of the reasoning and a quoted mark.
+func TestKnownIssueAParserDropsAQuotedMarkFromAMergedEvent(t *testing.T) {
+	tokens := []writtenToken{{"Hm", "Hm", ""}, {"</think>", "", ""}, {"Write ", "", "Write "}, {"</think>", "", ""}, {".", "", "."}}
+	known.Simulate(t, func(t *testing.T) {
+		e, err := (&vLLMStandIn{events: mergedEvents(tokens, func() int { return len(tokens) })}).connect(t, "--reasoning-parser=qwen3")
+		if err != nil {
+			t.Fatal(err)
+		}
+		a, err := put(t, e, chat.Path, chatOf("q", `"n":1`))
+		known.Issue(t, err == nil && strings.Contains(a.String(), `"content":"Write ."`), "got %.200s, %v", a, err)
+	})
 }
