@@ -31,7 +31,7 @@ var mayImport = map[string]string{
 // The phone links no server code, no private key's arithmetic and no metrics.
 const phoneLinks = `. base/ phone/ verify/
 	wire/bhttp/framed wire/chat wire/chunk wire/codec wire/envelope/layout wire/exchange/asks wire/handshake wire/joint/viewask wire/ohttp/encap wire/outer
-	wire/photo wire/problem wire/refusal wire/stream wire/timing wire/token wire/token/modn wire/varint
+	wire/photo wire/problem wire/refusal wire/timing wire/token wire/token/modn wire/varint
 	filippo.io/bigmod github.com/go-json-experiment/json github.com/gofrs/flock github.com/quic-go/quic-go
 	golang.org/x/crypto golang.org/x/mod golang.org/x/net golang.org/x/sys`
 

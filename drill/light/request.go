@@ -119,8 +119,8 @@ func (x *request) encode() (out lean.Request, err error) {
 		return out, err
 	}
 	fleet.inner.Reset()
-	if _, err := fleet.inner.ReadFrom(x.Inner.Reader()); err != nil {
-		return out, err
+	for _, piece := range x.Inner {
+		fleet.inner.Write(piece)
 	}
 	out.Fields, out.Body = modeFields[x.Mode], x.outer.key.seal(fleet.inner.Bytes())
 	if out.Fields += priority; x.WithView {
@@ -160,7 +160,7 @@ func (x *request) Head(head lean.Head, pushed bool) {
 		x.run.device.MissedAck(now)
 	}
 	if x.Need != question.ViewOnly && x.Need != question.Issuer {
-		x.reply = x.Open(&x.outer, x.viewToCome)
+		x.reply = x.Open(x.outer.Append, x.viewToCome)
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/ohttp"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // This file seals both layers with keys that are used again and again, which package hpke rightly
@@ -170,7 +169,7 @@ type outerOpener struct {
 func (o *outerOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	if o.chunks.Cipher == nil {
 		var full bool
-		if src, full = stream.Gather(&o.nonce, src, aesKeySize); !full {
+		if src, full = chunk.Gather(&o.nonce, src, aesKeySize); !full {
 			return dst, chunk.Incomplete(end)
 		}
 		secret := lean.MAC(slices.Concat(basePoint, o.nonce), o.key.responseSecret)

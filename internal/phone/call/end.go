@@ -69,7 +69,7 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 	if mayRun && !c.answer.ended && !c.question.Named {
 		send := question.Send{Need: question.Message, Relay: c.requests.relay, QUIC: c.machine.UsesQUIC()}
 		if cancel, _ = c.newRequest(now, send); cancel != nil {
-			cancel.Inner = c.seat.sealed.Cancel()
+			cancel.Inner = c.seat.sealed.Cancel().Pieces
 			send.Relay, send.Avoid = "", []string{cancel.Server} // A relay that is stopping finishes its answers, and takes no cancel.
 			if cancel.Else, _ = c.newRequest(now, send); cancel.Else != nil {
 				cancel.Else.Inner = cancel.Inner

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/seal"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -269,7 +270,7 @@ func (d *Device) Probed(now Time, p Probe, o *Offer) *Request {
 	})
 	return &Request{
 		pool: place, Need: question.Room, Root: p.Request.Root, Server: p.relay, QUIC: !trustroot.IsWhole(p.relay), Stock: d.routes.isStock(now, p.relay),
-		Gateway: key, Mode: encap.Plain, Inner: wholeRequest(asks.RoomRequest()), ReplySize: asks.ReplySize,
+		Gateway: key, Mode: encap.Plain, Inner: seal.Pieces{asks.RoomRequest()}, ReplySize: asks.ReplySize,
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/bhttp/framed"
 	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/outer"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // A Result is how a request ended. All that makes one shares nothing with a Call, and may run on the request's own goroutine.
@@ -66,15 +65,15 @@ type Reply struct {
 	request *Request
 	stock   bool
 	gateway *framed.Decoder
-	layers  stream.Chain
+	open    func(dst, src []byte, end bool) ([]byte, error)
+	opened  []byte       // what open gave last
 	answer  *seal.Opener // nil unless the gateway has begun to pass an answer on
 	content []byte       // of any other reply
 }
 
-// Open returns the Reply to a request that Refusal has passed. offered says that a view came before it.
-func (r *Request) Open(outerLayer stream.Codec, offered bool) *Reply {
-	gateway := framed.NewResponseDecoder()
-	return &Reply{request: r, stock: r.WithView && !offered, gateway: gateway, layers: stream.Chain{outerLayer, gateway}}
+// Open returns the Reply to a request that Refusal has passed. open takes off the outer layer, and offered says that a view came before that.
+func (r *Request) Open(open func(dst, src []byte, end bool) ([]byte, error), offered bool) *Reply {
+	return &Reply{request: r, stock: r.WithView && !offered, gateway: framed.NewResponseDecoder(), open: open}
 }
 
 var errDamaged = errors.New("the reply was damaged or cut short")
@@ -82,8 +81,10 @@ var errDamaged = errors.New("the reply was damaged or cut short")
 // Read takes the reply's next bytes, and returns the chunks of an answer that they complete. end marks its clean end.
 // Once there is a result, the reply is of no further use.
 func (r *Reply) Read(p []byte, end bool) (chunks []seal.Chunk, _ *Result) {
-	var err error
-	r.content, err = r.layers.Append(r.content, p, end)
+	var outerErr, err error
+	r.opened, outerErr = r.open(r.opened[:0], p, end)
+	r.content, err = r.gateway.Append(r.content, r.opened, end && outerErr == nil)
+	err = cmp.Or(outerErr, err)
 	head := &r.gateway.Response
 	if r.request.Message != nil && r.gateway.HasHead() && head.Status == http.StatusOK {
 		if r.answer == nil {

@@ -1,8 +1,6 @@
 package call
 
 import (
-	"bytes"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,7 +40,7 @@ type Request struct {
 	// A request to a gateway is Inner, in a new outer layer of that Mode under the Gateway key.
 	Gateway *encap.KeyConfig
 	Mode    encap.Mode
-	Inner   Inner
+	Inner   seal.Pieces
 	Message *seal.Message // Inner, if the reply may be the answer
 	Else    *Request      // for a cancel, what to send if this reaches no gateway
 
@@ -58,26 +56,12 @@ type Request struct {
 	dropped  bool
 }
 
-// Inner is a binary HTTP request.
-type Inner interface {
-	Size() int
-	Bytes() []byte
-	Reader() io.Reader
-}
-
 // A Meter counts a request's bytes as the transport moves them. The call looks before it doubts the request,
 // so bytes that are moving are not silence, and wake nobody.
 type Meter interface {
 	// Read returns how many have come since the last chunk, and when one last came and one of the body was last taken.
 	Read() (bytes int, arrived, taken time.Time)
 }
-
-// wholeRequest is an Inner that is already encoded.
-type wholeRequest []byte
-
-func (w wholeRequest) Size() int         { return len(w) }
-func (w wholeRequest) Bytes() []byte     { return w }
-func (w wholeRequest) Reader() io.Reader { return bytes.NewReader(w) }
 
 // URL returns that of a request to any server but an issuer.
 func (r *Request) URL() string {
@@ -233,12 +217,12 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send, through Reg
 	x.WithView = s.WithView && !x.Stock
 	switch s.Need {
 	case question.Opinion:
-		x.Mode, x.Inner = encap.Plain, wholeRequest(asks.LogSizeRequest())
+		x.Mode, x.Inner = encap.Plain, seal.Pieces{asks.LogSizeRequest()}
 	case question.Room:
 		if snap.drawable == nil || c.lot(snap).from == nil {
 			return &question.Fault{Cause: question.Outdated}
 		}
-		x.Mode, x.Inner = encap.Plain, wholeRequest(asks.RoomRequest())
+		x.Mode, x.Inner = encap.Plain, seal.Pieces{asks.RoomRequest()}
 		x.pool = snap.drawable.Pools().Index(c.lot(snap).from.Pool().Name)
 	case question.Bundle:
 		x.Mode = encap.Plain
@@ -262,13 +246,13 @@ func (c *Call) fillForSeat(now Time, x *Request, s question.Send) {
 	}
 	switch {
 	case s.Need == question.Bundle:
-		x.Inner = wholeRequest(asks.BundleRequest(c.seat.number()))
+		x.Inner = seal.Pieces{asks.BundleRequest(c.seat.number())}
 		return
 	case s.History > 0:
-		x.Inner = c.question.Request.History.Parts[s.History-1]
+		x.Inner = c.question.Request.History.Parts[s.History-1].Pieces
 		return
 	case s.Need == question.Part:
-		x.Inner = c.question.Request.Part
+		x.Inner = c.question.Request.Part.Pieces
 		if p := c.prepared.work; c.goal == question.Prepare {
 			p.upload, p.part, p.span = x, c.question.Request.Part, c.prepared.span
 		}
@@ -278,7 +262,7 @@ func (c *Call) fillForSeat(now Time, x *Request, s question.Send) {
 	default:
 		x.Message = c.seat.sealed.Ask(s.Patient)
 	}
-	x.Inner = x.Message
+	x.Inner = x.Message.Pieces
 	if x.Message.Paying {
 		c.attempt.unsettled++
 		c.attempt.token.copies, c.seat.sealed.paying = append(c.attempt.token.copies, x), append(c.seat.sealed.paying, x)

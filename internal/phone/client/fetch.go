@@ -211,7 +211,7 @@ func (x *fetch) askGateway(ctx context.Context) call.Result {
 	if x.WithView {
 		header.Set(viewask.Field, x.Ask.String())
 	}
-	body, opener, err := x.encapsulate()
+	body, opener, err := encap.Seal(x.Gateway, x.Mode, x.Inner...)
 	if err != nil {
 		return call.Result{Fault: new(call.Final(call.Errorf(call.UpdateApp, "the manifest's gateway key cannot be used")))}
 	}
@@ -237,26 +237,7 @@ func (x *fetch) askGateway(ctx context.Context) call.Result {
 	if refusal := x.Refusal(resp); refusal != nil {
 		return *refusal
 	}
-	return x.readReply(resp.Body, x.Open(opener, offered != nil))
-}
-
-func (x *fetch) encapsulate() ([]byte, *encap.ResponseOpener, error) {
-	sealer, err := encap.NewRequestSealer(x.Gateway, x.Mode)
-	if err != nil {
-		return nil, nil, err
-	}
-	size := x.Inner.Size()
-	inner, body := x.Inner.Reader(), make([]byte, 0, size+size/256+128+bytes.MinRead)
-	// A gateway can open only whole chunks, so the first are small.
-	for piece := make([]byte, 3<<10); ; {
-		n, eof := inner.Read(piece)
-		if body, err = sealer.Append(body, piece[:n], eof != nil); err != nil || eof != nil {
-			return body, sealer.Response(), err
-		}
-		if n == len(piece) && n < 48<<10 {
-			piece = make([]byte, 4*n)
-		}
-	}
+	return x.readReply(resp.Body, x.Open(opener.Append, offered != nil))
 }
 
 // readReply passes on the chunks of an answer as they arrive.

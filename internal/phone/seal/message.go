@@ -2,7 +2,6 @@ package seal
 
 import (
 	"bytes"
-	"io"
 
 	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/wire/bhttp/framed"
@@ -10,31 +9,21 @@ import (
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
-// A request is a whole binary HTTP request to a gateway. Its large piece is shared with
-// other requests, and never changes.
-type request struct{ head, large []byte }
+// Pieces are a whole binary HTTP request to a gateway. A large one is shared with other requests, so none ever changes.
+type Pieces [][]byte
 
-func newRequest(head *framed.Request, small, large []byte) request {
-	return request{append(head.AppendHead(nil, len(small)+len(large)), small...), large}
+func newRequest(head *framed.Request, small, large []byte) Pieces {
+	return Pieces{append(head.AppendHead(nil, len(small)+len(large)), small...), large, noTrailers}
 }
 
-// Size returns the length of the binary HTTP request.
-func (r request) Size() int { return len(r.head) + len(r.large) + len(noTrailers) }
-
-// Bytes returns a copy of the binary HTTP request, for the outer layer to seal.
-func (r request) Bytes() []byte { return bytes.Join([][]byte{r.head, r.large, noTrailers}, nil) }
-
-// Reader is Bytes without the copy, for a large request.
-func (r request) Reader() io.Reader {
-	return io.MultiReader(bytes.NewReader(r.head), bytes.NewReader(r.large), bytes.NewReader(noTrailers))
-}
+// Bytes returns a copy of the request in one piece.
+func (p Pieces) Bytes() []byte { return bytes.Join(p, nil) }
 
 // A Message is one request about a question. It never changes, and is safe for concurrent use.
 type Message struct {
-	request
+	Pieces
 	// Counter rises with each message of the question.
 	Counter uint32
 	// Offset is the number of the first chunk that it asks for.
@@ -79,7 +68,7 @@ type Opener struct {
 func (o *Opener) Open(src []byte, end bool) ([]Chunk, error) {
 	if o.chunks.Cipher == nil {
 		var full bool
-		src, full = stream.Gather(&o.head, src, layout.AnswerHeadSize)
+		src, full = chunk.Gather(&o.head, src, layout.AnswerHeadSize)
 		if !full {
 			return nil, chunk.Incomplete(end)
 		}
@@ -138,7 +127,7 @@ func (o *Opener) unpad(plaintext []byte) (int, error) {
 // It needs no token, and sending it twice does no harm. Its reply is a 200 with no
 // content once the node has stored it, for a minute if it has room. A Part never changes.
 type Part struct {
-	request
+	Pieces
 	seat    attested.Seat
 	key     layout.PartKey
 	content []byte

@@ -187,9 +187,9 @@ func (q *Question) message(kind layout.Kind, patient bool, s *sealed) *Message {
 	}
 	r.Proof = q.secret.Proof(r)
 	if s == nil {
-		m.request = newRequest(asks.MessageRequest(nil), r.Append(nil), nil)
+		m.Pieces = newRequest(asks.MessageRequest(nil), r.Append(nil), nil)
 	} else {
-		m.request = newRequest(asks.MessageRequest(&s.token), r.Append(nil), s.envelope)
+		m.Pieces = newRequest(asks.MessageRequest(&s.token), r.Append(nil), s.envelope)
 	}
 	return m
 }

@@ -91,8 +91,8 @@ func TestAPartIsLeftOutOfTheEnvelopeAndPutBackByTheNode(t *testing.T) {
 	}
 	m, upload := q.Ask(false), contentOf(part.Bytes())
 	header, chunks := must(unpack.ParsePartHeader(upload)), upload[envelope.PartHeaderSize:]
-	if m.Size() > 4<<10 || part.Size() > len(photo)*107/100 || header.Size != len(chunks) || header.ID != sha256.Sum256(chunks) {
-		t.Errorf("a message of %d bytes, and a part of %d with the header %v", m.Size(), part.Size(), header)
+	if len(m.Bytes()) > 4<<10 || len(part.Bytes()) > len(photo)*107/100 || header.Size != len(chunks) || header.ID != sha256.Sum256(chunks) {
+		t.Errorf("a message of %d bytes, and a part of %d with the header %v", len(m.Bytes()), len(part.Bytes()), header)
 	}
 	opener, rest := open(contentOf(m.Bytes())[envelope.ResumeSize:])
 	if key := opener.Preamble().Part; key.ID != header.ID || !bytes.Equal(must(unpack.Insert(rest, unpack.Part{PartKey: key, Chunks: [][]byte{chunks}})), body) {

@@ -11,7 +11,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // A RequestSealer is a stream.Codec from a binary HTTP request to its envelope, which
@@ -70,7 +69,7 @@ type ResponseOpener struct {
 
 // Append implements stream.Codec.
 func (o *ResponseOpener) Append(dst, src []byte, end bool) ([]byte, error) {
-	src, full := stream.Gather(&o.head, src, envelope.AnswerHeadSize)
+	src, full := chunk.Gather(&o.head, src, envelope.AnswerHeadSize)
 	switch {
 	case len(o.head) > 0 && o.head[0] != byte(envelope.V1):
 		return dst, chunk.ErrForged

@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/stream"
 	"larchmere.example/blindlot/internal/wire/varint"
 )
 
@@ -121,31 +120,6 @@ func Seal(dst []byte, c SealingCipher, src []byte, end bool) []byte {
 	return dst
 }
 
-// A Batcher holds input back, so that where chunks begin does not show how it arrived.
-type Batcher struct{ held []byte }
-
-// Feed takes the next piece of a message. It calls emit with whole multiples of Size, and
-// at the end with the rest. A full chunk waits until more follows, since it may be the last.
-func (b *Batcher) Feed(src []byte, end bool, emit func(p []byte, end bool)) {
-	if len(b.held) > 0 {
-		src, _ = stream.Gather(&b.held, src, Size)
-		if len(src) == 0 {
-			src = b.held
-		} else {
-			emit(b.held, false)
-		}
-	}
-	if end {
-		emit(src, true)
-		return
-	}
-	full := max(len(src)-1, 0) / Size * Size
-	if full > 0 {
-		emit(src[:full], false)
-	}
-	b.held = append(b.held[:0], src[full:]...)
-}
-
 // An Opener is a stream.Codec from chunks to plaintext. It releases a chunk only
 // once that has been authenticated, and copies input only when a chunk is split.
 type Opener struct {
@@ -176,7 +150,7 @@ func (o *Opener) Append(dst, src []byte, end bool) ([]byte, error) {
 			sealed, src = src[:o.want], src[o.want:]
 		} else {
 			var full bool
-			src, full = stream.Gather(&o.held, src, o.want)
+			src, full = Gather(&o.held, src, o.want)
 			if !full {
 				break
 			}
@@ -227,4 +201,12 @@ func Incomplete(end bool) error {
 		return ErrTruncated
 	}
 	return nil
+}
+
+// Gather moves bytes from src to *buf until that holds n. It serves codecs whose
+// message starts with a header of known size.
+func Gather(buf *[]byte, src []byte, n int) (rest []byte, full bool) {
+	take := min(max(n-len(*buf), 0), len(src))
+	*buf = append(*buf, src[:take]...)
+	return src[take:], len(*buf) >= n
 }

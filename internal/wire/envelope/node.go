@@ -10,7 +10,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // A PrivateKey is a node's key. It has no encoding: it dies with its process. It
@@ -73,7 +72,7 @@ func (o *RequestOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	}
 	if o.context == nil {
 		var full bool
-		src, full = stream.Gather(&o.prefix, src, HeaderSize+encSize)
+		src, full = chunk.Gather(&o.prefix, src, HeaderSize+encSize)
 		if !full {
 			return dst, chunk.Incomplete(end)
 		}

@@ -9,7 +9,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/ohttp/encap"
 	"larchmere.example/blindlot/internal/wire/problem"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
 // A RequestOpener is a stream.Codec from an encapsulated request to binary HTTP.
@@ -30,7 +29,7 @@ func NewRequestOpener(keys func(id uint8) *PrivateKey, mode Mode) *RequestOpener
 func (o *RequestOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	if o.body.Chunks.Cipher == nil {
 		var full bool
-		src, full = stream.Gather(&o.prefix, src, encap.PrefixSize)
+		src, full = chunk.Gather(&o.prefix, src, encap.PrefixSize)
 		if !full {
 			return dst, chunk.Incomplete(end)
 		}
@@ -82,5 +81,5 @@ func responseSealer(e *encap.Exchange, nonce []byte) (*Sealer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encap.NewSealer(e.Mode, nonce, cipher), nil
+	return &Sealer{mode: e.Mode, prefix: nonce, cipher: cipher}, nil
 }

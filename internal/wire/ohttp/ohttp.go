@@ -15,10 +15,6 @@ type (
 	Mode = encap.Mode
 	// A KeyConfig is a gateway's public key configuration.
 	KeyConfig = encap.KeyConfig
-	// A Sealer encapsulates a message.
-	Sealer = encap.Sealer
-	// A RequestSealer encapsulates a request.
-	RequestSealer = encap.RequestSealer
 	// A ResponseOpener opens a response.
 	ResponseOpener = encap.ResponseOpener
 )
@@ -32,8 +28,3 @@ const (
 
 // ParseKeyConfig decodes one key configuration, with no length in front.
 func ParseKeyConfig(data []byte) (*KeyConfig, error) { return encap.ParseKeyConfig(data) }
-
-// NewRequestSealer starts a request to the holder of a key.
-func NewRequestSealer(config *KeyConfig, mode Mode) (*RequestSealer, error) {
-	return encap.NewRequestSealer(config, mode)
-}

@@ -201,3 +201,25 @@ func BenchmarkExchange(b *testing.B) {
 		})
 	}
 }
+
+func TestAPhoneSealsItsPiecesAsAStreamIsSealed(t *testing.T) {
+	for _, mode := range []Mode{Plain, Chunked} {
+		for _, size := range []int{0, 1, chunk.Size - 1, chunk.Size, chunk.Size + 1, 2 * chunk.Size, 5*chunk.Size + 7} {
+			request := make([]byte, size)
+			rand.Read(request)
+			pieces := [][]byte{request[:size/7], nil, request[size/7 : size-size/5], request[size-size/5:]}
+			sealed, response, err := encap.Seal(testKey.Config(), mode, pieces...)
+			if want := streamtest.Must(t, must(NewRequestSealer(testKey.Config(), mode)), request, 1000); err != nil || len(sealed) != len(want) {
+				t.Fatalf("mode %d: %d bytes sealed to %d, want %d: %v", mode, size, len(sealed), len(want), err)
+			}
+			gateway := NewRequestOpener(testKey.only, mode)
+			if got := streamtest.Must(t, gateway, sealed, 0); !bytes.Equal(got, request) || !bytes.Equal(bytes.Join(pieces, nil), request) {
+				t.Fatalf("mode %d: a request of %d bytes has changed", mode, size)
+			}
+			answer := streamtest.Must(t, must(gateway.Response()), []byte("an answer"), 4)
+			if got := streamtest.Must(t, response, answer, 0); string(got) != "an answer" {
+				t.Fatalf("mode %d: the response opened as %q", mode, got)
+			}
+		}
+	}
+}

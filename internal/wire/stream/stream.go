@@ -42,11 +42,3 @@ func (c Chain) Append(dst, src []byte, end bool) ([]byte, error) {
 	}
 	return dst, laterErr
 }
-
-// Gather moves bytes from src to *buf until that holds n. It serves codecs whose
-// message starts with a header of known size.
-func Gather(buf *[]byte, src []byte, n int) (rest []byte, full bool) {
-	take := min(max(n-len(*buf), 0), len(src))
-	*buf = append(*buf, src[:take]...)
-	return src[take:], len(*buf) >= n
-}

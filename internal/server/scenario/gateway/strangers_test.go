@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,7 +78,7 @@ func TestFloodsOfPartsAndCancelsShutOutNoOther(t *testing.T) {
 	simulate(t, "", func(w *bed) {
 		p := w.phone("q")
 		p.read(p.ask())
-		junk := must(io.ReadAll(must(seal.NewPart(0, []byte("junk"))).Reader()))
+		junk := must(seal.NewPart(0, []byte("junk"))).Bytes()
 		forged := w.phone("q").Cancel().Bytes()
 		w.hasty = true
 		for range maxUnanswered + 1 {
@@ -113,7 +112,7 @@ func (w *bed) copier(request []byte) func() time.Duration {
 func TestCopiesOfARequestDoNotShowWhenItsNodeFallsSilent(t *testing.T) {
 	simulate(t, "", func(w *bed) {
 		p := w.phone("q")
-		part := must(io.ReadAll(must(seal.NewPart(0, []byte("photo"))).Reader()))
+		part := must(seal.NewPart(0, []byte("photo"))).Bytes()
 		requests := [][]byte{p.Ask(false).Bytes(), p.Resume().Bytes(), p.Cancel().Bytes(), part, w.phone("q").Resume().Bytes()}
 		stale := w.phone("q")
 		stale.Ask(false)

@@ -2,46 +2,45 @@ package encap
 
 import (
 	"crypto/hpke"
+	"net"
+	"slices"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
-	"larchmere.example/blindlot/internal/wire/stream"
 )
 
-// A RequestSealer is a stream.Codec from a binary HTTP request to its encapsulation. All
-// its chunks but the last are full, so they show nothing but the request's size.
-type RequestSealer struct {
-	Sealer   Sealer // which takes the full chunks
-	batcher  chunk.Batcher
-	exchange Exchange
+// Seal encapsulates a binary HTTP request, which is given in pieces, to the holder of a key.
+// All its chunks but the last are full, so they show nothing but the request's size.
+func Seal(config *KeyConfig, mode Mode, pieces ...[]byte) ([]byte, *ResponseOpener, error) {
+	sealed, cipher, exchange, err := Start(config, mode)
+	if err != nil {
+		return nil, nil, err
+	}
+	if mode == Plain {
+		return cipher.Seal(sealed, slices.Concat(pieces...), nil), exchange.Response(), nil
+	}
+	left, rest := 0, net.Buffers(slices.Clone(pieces))
+	for _, piece := range pieces {
+		left += len(piece)
+	}
+	sealed = slices.Grow(sealed, left+left/256+128)
+	for next := make([]byte, min(left, chunk.Size)); ; {
+		n, _ := rest.Read(next) // It fills next, unless the pieces end.
+		if sealed, left = chunk.Seal(sealed, cipher, next[:n], n == left), left-n; left == 0 {
+			return sealed, exchange.Response(), nil
+		}
+	}
 }
 
-// NewRequestSealer starts a request to the holder of a key.
-func NewRequestSealer(config *KeyConfig, mode Mode) (*RequestSealer, error) {
+// Start returns what a new request begins with, the cipher of the rest, and what keys its response.
+func Start(config *KeyConfig, mode Mode) (prefix []byte, _ chunk.SealingCipher, _ Exchange, _ error) {
 	header := config.suite.AppendHeader(make([]byte, 0, PrefixSize), config.ID())
 	enc, context, err := hpke.NewSender(config.key, KDF, config.suite.AEAD, AppendInfo(make([]byte, 0, maxInfoSize), mode, header))
 	if err != nil {
-		return nil, err
+		return nil, nil, Exchange{}, err
 	}
-	s := &RequestSealer{Sealer: Sealer{mode: mode, prefix: append(header, enc...), cipher: sender{context}}, exchange: Exchange{Mode: mode}}
-	if err := s.exchange.start(context, config.suite, enc); err != nil {
-		return nil, err
-	}
-	return s, nil
+	secret, err := context.Export(Labels[mode].Response, config.suite.KeySize)
+	return append(header, enc...), sender{context}, Exchange{mode, config.suite, enc, secret}, err
 }
-
-// Append implements stream.Codec.
-func (s *RequestSealer) Append(dst, src []byte, end bool) (_ []byte, err error) {
-	s.batcher.Feed(src, end, func(p []byte, end bool) {
-		if err == nil {
-			dst, err = s.Sealer.Append(dst, p, end)
-		}
-	})
-	return dst, err
-}
-
-// Response returns the opener of this request's response. The two may be used
-// concurrently.
-func (s *RequestSealer) Response() *ResponseOpener { return s.exchange.Response() }
 
 // A sender is the chunk.SealingCipher of a request.
 type sender struct{ context *hpke.Sender }
@@ -62,7 +61,7 @@ type ResponseOpener struct {
 func (o *ResponseOpener) Append(dst, src []byte, end bool) ([]byte, error) {
 	if o.body.Chunks.Cipher == nil {
 		var full bool
-		src, full = stream.Gather(&o.nonce, src, o.exchange.Suite.KeySize)
+		src, full = chunk.Gather(&o.nonce, src, o.exchange.Suite.KeySize)
 		if !full {
 			return dst, chunk.Incomplete(end)
 		}

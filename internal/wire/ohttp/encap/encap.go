@@ -4,7 +4,6 @@ package encap
 
 import (
 	"crypto/hkdf"
-	"crypto/hpke"
 	"crypto/sha256"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
@@ -54,27 +53,13 @@ type Exchange struct {
 // Response returns the opener of the response.
 func (e Exchange) Response() *ResponseOpener { return &ResponseOpener{exchange: e} }
 
-// start fills in the exchange from a request's HPKE context.
-func (e *Exchange) start(context *hpke.Sender, s *Suite, enc []byte) error {
-	secret, err := context.Export(Labels[e.Mode].Response, s.KeySize)
-	if err != nil {
-		return err
-	}
-	e.Suite, e.Enc, e.Secret = s, enc, secret
-	return nil
-}
-
 func (e *Exchange) responseCipher(responseNonce []byte) (*chunk.Counter, error) {
 	salt := append(append(make([]byte, 0, PublicKeySize+MaxKeySize), e.Enc...), responseNonce...)
-	prk, err := hkdf.Extract(sha256.New, e.Secret, salt)
+	key, err := hkdf.Key(sha256.New, e.Secret, salt, "key", e.Suite.KeySize)
 	if err != nil {
 		return nil, err
 	}
-	key, err := hkdf.Expand(sha256.New, prk, "key", e.Suite.KeySize)
-	if err != nil {
-		return nil, err
-	}
-	nonce, err := hkdf.Expand(sha256.New, prk, "nonce", chunk.NonceSize)
+	nonce, err := hkdf.Key(sha256.New, e.Secret, salt, "nonce", chunk.NonceSize)
 	if err != nil {
 		return nil, err
 	}
@@ -87,8 +72,8 @@ func (e *Exchange) responseCipher(responseNonce []byte) (*chunk.Counter, error) 
 
 var errPlainTooLarge = problem.New(problem.TooLarge, "a message over %d bytes must use chunked OHTTP", MaxPlain)
 
-// hold collects a Plain message, and returns it at its end.
-func hold(held *[]byte, src []byte, end bool, limit int) ([]byte, error) {
+// Hold collects a Plain message, and returns it at its end.
+func Hold(held *[]byte, src []byte, end bool, limit int) ([]byte, error) {
 	if len(*held)+len(src) > limit {
 		return nil, errPlainTooLarge
 	}
@@ -98,39 +83,6 @@ func hold(held *[]byte, src []byte, end bool, limit int) ([]byte, error) {
 	*held = append(*held, src...)
 	return *held, nil
 }
-
-// A Sealer is a stream.Codec from a binary HTTP message to its encapsulation. In
-// Chunked mode all that it is given leaves at once, and in Plain mode at the end.
-type Sealer struct {
-	mode   Mode
-	prefix []byte
-	cipher chunk.SealingCipher
-	held   []byte
-}
-
-// NewSealer returns the sealer of a message that starts with prefix.
-func NewSealer(mode Mode, prefix []byte, cipher chunk.SealingCipher) *Sealer {
-	return &Sealer{mode: mode, prefix: prefix, cipher: cipher}
-}
-
-// Append implements stream.Codec.
-func (s *Sealer) Append(dst, src []byte, end bool) ([]byte, error) {
-	if s.mode == Chunked {
-		dst, s.prefix = append(dst, s.prefix...), nil
-		return chunk.Seal(dst, s.cipher, src, end), nil
-	}
-	whole, err := hold(&s.held, src, end, MaxPlain)
-	if err != nil || !end {
-		return dst, err
-	}
-	return s.cipher.Seal(append(dst, s.prefix...), whole, nil), nil
-}
-
-// Mode returns the message's mode.
-func (s *Sealer) Mode() Mode { return s.mode }
-
-// Discard drops what a Plain message holds so far, so that another can take its place.
-func (s *Sealer) Discard() { s.held = nil }
 
 // A Body opens what follows a message's prefix.
 type Body struct {
@@ -143,7 +95,7 @@ func (b *Body) Open(mode Mode, dst, src []byte, end bool) ([]byte, error) {
 	if mode == Chunked {
 		return b.Chunks.Append(dst, src, end)
 	}
-	whole, err := hold(&b.held, src, end, MaxPlain+chunk.TagSize)
+	whole, err := Hold(&b.held, src, end, MaxPlain+chunk.TagSize)
 	if err != nil || !end {
 		return dst, err
 	}
