@@ -78,7 +78,7 @@ func (g *forger) changeBundle(change func(*attest.Bundle, *attest.RootSigner)) l
 		b := must(attest.ParseBundle(g.bundles[seat]))
 		key := attest.NewRootSigner(must(config.Secret(g.SealedKey(fmt.Sprint("platform-", seat+1), uint32(seat)))))
 		change(b, &key)
-		return key.Bundle(b.Certificate, b.Quote)
+		return key.Bundle(attest.CertificateOf(b), b.Quote)
 	}}
 }
 
@@ -141,7 +141,7 @@ func TestPhonesRefuseForgeries(t *testing.T) {
 		"a quote signed again": {lies: g.changeBundle(func(*attest.Bundle, *attest.RootSigner) {})},
 		"uncertified hardware": {reason: view.Uncertified, lies: g.changeBundle(func(b *attest.Bundle, key *attest.RootSigner) {
 			*key = attest.NewRootSigner(viewtest.Seed())
-			b.Certificate = attester.NewAuthoritySigner(viewtest.Seed()).Certify(b.Certificate.Fleet, b.Quote.Seat, key.Key())
+			b.Certificate = attester.NewAuthoritySigner(viewtest.Seed()).Certify(b.Certificate.Fleet, b.Quote.Seat, key.Key()).Certificate
 		})},
 		"an uncertified key under a real certificate": {reason: view.BadQuote, lies: g.changeBundle(func(_ *attest.Bundle, key *attest.RootSigner) {
 			*key = attest.NewRootSigner(viewtest.Seed())

@@ -109,7 +109,7 @@ func (k *attack) forgeOnHardware(ctx context.Context, gatewayEpoch uint32, seat 
 		return nil, err
 	}
 	k.forged.Store(key.ID(), "a bundle whose fault is "+string(fault.reason))
-	rootKey, cert, quote := attest.NewRootSigner(seed), genuine.Certificate, genuine.Quote
+	rootKey, cert, quote := attest.NewRootSigner(seed), attest.CertificateOf(genuine), genuine.Quote
 	quote.HPKEKey = key.Public()
 	switch fault.reason {
 	case view.NoReport:

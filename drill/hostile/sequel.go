@@ -158,5 +158,5 @@ func (s *stage) backdoorBundle(o *opened, cosigned checkpoint.Cosigned, bait str
 	s.forged.Store(key.ID(), bait)
 	quote := genuine.Quote
 	quote.Measurement, quote.HPKEKey, quote.Checkpoint = backdoorRelease.Measurement(), key.Public(), cosigned
-	return o.sealed(exchange.BundleReply(s.sign(attest.NewRootSigner(seed), o.seat, genuine.Certificate, quote)))
+	return o.sealed(exchange.BundleReply(s.sign(attest.NewRootSigner(seed), o.seat, attest.CertificateOf(genuine), quote)))
 }

@@ -71,7 +71,7 @@ func (k *attack) duplicateIdentities(ctx context.Context) (tactic, error) {
 			}
 			k.forged.Store(key.ID(), "a compromised seat's quote")
 			forgers = append(forgers, func(drawn attest.Seat) []byte {
-				cert, quote := genuine.Certificate, genuine.Quote
+				cert, quote := attest.CertificateOf(genuine), genuine.Quote
 				quote.HPKEKey = key.Public()
 				switch n % 4 {
 				case 1: // the quote claims the seat that was drawn

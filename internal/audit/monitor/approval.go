@@ -19,7 +19,7 @@ func (a *audit) checkApproval(m *manifest.Manifest) {
 	if old != nil && amend.Withdraws(m, a.last) && m.LastWithdrawal <= a.last.LastWithdrawal {
 		a.report(true, KindApproval, "a manifest withdraws a release, a seat or a trust root without saying so, and open chats would not notice")
 	}
-	if next.Equal(old) {
+	if amend.SameApproval(next, old) {
 		return
 	}
 	if next == nil {

@@ -110,7 +110,7 @@ func (a *audit) checkSeats(m *manifest.Manifest) {
 	for _, own := range audits {
 		own.checkPool(m)
 	}
-	if !m.Approval.Equal(a.last.Approval) && a.root.CheckApproval(m.Approval) == nil && m.Approval.HasPools() && m.Approval.Serial == a.Serial {
+	if !amend.SameApproval(m.Approval, a.last.Approval) && a.root.CheckApproval(m.Approval) == nil && m.Approval.HasPools() && m.Approval.Serial == a.Serial {
 		// Only the app team's word ends a pool, or the operator could have the monitor forget one.
 		maps.DeleteFunc(a.Pools, func(name string, _ *fleet) bool { return a.pools(m).Index(name) < 0 })
 	}

@@ -8,12 +8,13 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/trials"
 )
 
 // checkTrials takes the trials of a manifest, and gives a notice for each that is new.
 func (a *audit) checkTrials(m *manifest.Manifest) {
-	if trials.Same(m, a.last) && m.Approval.Equal(a.last.Approval) {
+	if trials.Same(m, a.last) && amend.SameApproval(m.Approval, a.last.Approval) {
 		return
 	}
 	before := a.trials

@@ -116,7 +116,7 @@ func checkSuccession(root *trustroot.Root, prev, next *manifest.Approval, now ti
 		return problem.New(problem.Forbidden, "%v", err)
 	}
 	switch {
-	case prev != nil && next.Serial <= prev.Serial && !next.Equal(prev):
+	case prev != nil && next.Serial <= prev.Serial && !amend.SameApproval(next, prev):
 		return problem.New(problem.Conflict, "approval %d is in force, so the next needs a higher serial: draft it again", prev.Serial)
 	case !now.Before(next.Expiry):
 		return problem.New(problem.Conflict, "approval %d expired at %s", next.Serial, next.Expiry.Format(time.RFC3339))

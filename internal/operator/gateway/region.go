@@ -36,7 +36,7 @@ func (r *region) narrow(m *manifest.Manifest) *manifest.Manifest {
 	if m == r.whole {
 		return r.local
 	}
-	if r.whole == nil || !m.Approval.Equal(r.whole.Approval) {
+	if r.whole == nil || !amend.SameApproval(m.Approval, r.whole.Approval) {
 		r.abroad = homes.Abroad(m, r.home)
 		pools, _ := pool.All(m, 0) // A table that cannot be read leaves one pool.
 		r.pools.Store(&pools)

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/seatcount"
 )
 
@@ -151,7 +152,7 @@ func (s *seats) place(ctx context.Context, addrs map[attest.Seat]string) {
 
 // survey tells each seat whether phones may use it. m may be nil.
 func (s *seats) survey(m *manifest.Manifest) {
-	repooled := s.surveyed == nil || m == nil || !m.Approval.Equal(s.surveyed.Approval)
+	repooled := s.surveyed == nil || m == nil || !amend.SameApproval(m.Approval, s.surveyed.Approval)
 	if s.surveyed, s.lacking = m, false; m == nil {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -50,7 +51,7 @@ func (a *approvals) allow(s *view.Snapshot, release attest.Measurement, now time
 		// A fleet that is older than approvals keeps running until it logs its first.
 		return a.serial == 0 && s.Root().MinApprovalSerial() == 0
 	}
-	if a.root != s.Root() || !a.verified.Equal(approval) {
+	if a.root != s.Root() || !amend.SameApproval(a.verified, approval) {
 		if s.Root().CheckApproval(approval) != nil || approval.Serial < a.serial {
 			return false
 		}

@@ -88,7 +88,7 @@ func TestAVictimRefusesAViewWhosePoolsAreNotTheAppTeams(t *testing.T) {
 		"left out, though the phone has seen them":     {true, leaveOut},
 		"one cut down to the attacker's seats": {true, func(_ *fabrictest.Fabric, m *manifest.Manifest, table pool.Table) {
 			table.Pools[1].Roster = manifest.NewRoster(10, 11, 12)
-			m.Approval.Annex.Sections[manifest.AnnexPools] = table.Marshal(m.Approval)
+			m.Approval.Annex.Sections[manifest.AnnexPools] = drafting.MarshalPools(table, m.Approval)
 		}},
 		"those of an earlier approval": {true, func(f *fabrictest.Fabric, m *manifest.Manifest, table pool.Table) {
 			earlier := m.Approval.Annex
@@ -98,7 +98,7 @@ func TestAVictimRefusesAViewWhosePoolsAreNotTheAppTeams(t *testing.T) {
 		"signed, with a seat in two pools": {true, func(f *fabrictest.Fabric, m *manifest.Manifest, table pool.Table) {
 			f.ApprovePools(m, table)
 			table.Pools[1].Roster = table.Pools[1].Roster.With(manifest.NewRoster(0))
-			m.Approval.Annex.Sections[manifest.AnnexPools] = table.Marshal(m.Approval)
+			m.Approval.Annex.Sections[manifest.AnnexPools] = drafting.MarshalPools(table, m.Approval)
 			m.Approval = f.SignApproval(*m.Approval)
 		}},
 	} {

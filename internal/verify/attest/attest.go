@@ -12,6 +12,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign"
 	"larchmere.example/blindlot/internal/verify/sign/signing"
 	"larchmere.example/blindlot/internal/wire/codec"
@@ -32,23 +33,27 @@ type (
 	Quote        = attested.Quote
 	Bundle       = attested.Bundle
 	Evidence     = attested.Evidence
-	Certificate  = attested.Certificate
 )
 
 // The constants of package attested.
 const (
 	MaxFleetName     = attested.MaxFleetName
-	MaxBundleSize    = attested.MaxBundleSize
+	MaxBundleSize    = nodeid.MaxBundleSize
 	MaxHPKEKeySize   = attested.MaxHPKEKeySize
 	MaxCheckpointAge = attested.MaxCheckpointAge
 )
 
 // The functions of package attested.
 var (
-	ParseMeasurement = attested.ParseMeasurement
-	KeyIDOf          = attested.KeyIDOf
-	ParseBundle      = attested.ParseBundle
+	KeyIDOf     = nodeid.KeyIDOf
+	ParseBundle = attested.ParseBundle
 )
+
+// ParseMeasurement parses the form that String returns.
+func ParseMeasurement(s string) (m Measurement, err error) {
+	err = m.UnmarshalText([]byte(s))
+	return m, err
+}
 
 // A RootSigner is one seat's sealed private key.
 type RootSigner struct {

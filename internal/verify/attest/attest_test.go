@@ -64,7 +64,7 @@ func FuzzParseBundle(f *testing.F) {
 	report := func([64]byte) (attest.Evidence, error) { return attest.Evidence{Report: []byte{1}}, nil }
 	first, _ := attest.ParseBundle(bundle("fleet", 5))
 	first.Quote.GPUs[0] = 1
-	second, _ := attester.HardwareBundle(root, authority.Enrol(first.Certificate, evidence.Chip{Kind: evidence.TDX, ID: "chip"}), first.Quote, report)
+	second, _ := attester.HardwareBundle(root, authority.Enrol(attest.CertificateOf(first), evidence.Chip{Kind: evidence.TDX, ID: "chip"}), first.Quote, report)
 	f.Add(second)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, err := attest.ParseBundle(data)
@@ -72,9 +72,9 @@ func FuzzParseBundle(f *testing.F) {
 			return
 		}
 		// Extensions, then the signature, come last, and only they may differ.
-		again := root.Bundle(b.Certificate, b.Quote)
+		again := root.Bundle(attest.CertificateOf(b), b.Quote)
 		if b.Quote.GPUs = (attest.GPUDigest{}); b.Certificate.Chip.Valid() {
-			again, _ = attester.HardwareBundle(root, b.Certificate, b.Quote, report)
+			again, _ = attester.HardwareBundle(root, attest.CertificateOf(b), b.Quote, report)
 			again = again[:len(again)-2-1-2] // less the evidence
 		}
 		if !bytes.HasPrefix(data, again[:len(again)-2-64]) {

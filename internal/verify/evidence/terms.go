@@ -60,10 +60,5 @@ func (i Image) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, i[:]
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (i *Image) UnmarshalText(text []byte) error {
-	raw, err := hex.AppendDecode(nil, text)
-	if err != nil || len(raw) != len(i) {
-		return errors.New("an image is 96 hex digits")
-	}
-	*i = Image(raw)
-	return nil
+	return codec.ParseHex(i[:], text, "an image is 96 hex digits")
 }

@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"maps"
@@ -43,13 +42,6 @@ type Annexing struct{}
 
 // Purpose implements sign.Kind.
 func (Annexing) Purpose() string { return "blindlot approval annex v1\n" }
-
-func (x *Annex) equal(other *Annex) bool {
-	if x == nil || other == nil {
-		return x == other
-	}
-	return maps.EqualFunc(x.Sections, other.Sections, bytes.Equal) && slices.Equal(x.Signatures, other.Signatures)
-}
 
 func (x *Annex) validate() error {
 	if _, zero := x.Sections[0]; zero {

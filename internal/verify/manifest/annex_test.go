@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/manifest/signers"
 )
@@ -47,7 +48,7 @@ func TestAnAnnexIsSignedWithItsApproval(t *testing.T) {
 		a.Annex = nil
 		drafting.SignApproval(a, "fleet", annexSigner)
 		a.Annex = x
-		if n := a.Signers("fleet", []manifest.OfflineKey{annexSigner.Key()}); n != c.signers || a.Equal(written) != (n == 1) {
+		if n := a.Signers("fleet", []manifest.OfflineKey{annexSigner.Key()}); n != c.signers || amend.SameApproval(a, written) != (n == 1) {
 			t.Errorf("%s, it has %d signers", name, n)
 		}
 	}

@@ -52,15 +52,6 @@ func (a *Approval) Signers(fleet string, keys []OfflineKey) int {
 	return n
 }
 
-// Equal reports whether two approvals agree in every field. Either may be nil.
-func (a *Approval) Equal(other *Approval) bool {
-	if a == nil || other == nil {
-		return a == other
-	}
-	return a.Serial == other.Serial && a.Expiry.Equal(other.Expiry) && a.Roster == other.Roster &&
-		slices.Equal(a.Releases, other.Releases) && slices.Equal(a.Signatures, other.Signatures) && a.Annex.equal(other.Annex)
-}
-
 // Validate reports why a cannot be encoded or used, signatures aside.
 func (a *Approval) Validate() error {
 	switch {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 const maxApprovalSignatures = 16
@@ -24,12 +25,7 @@ func (s ApprovalSignature) MarshalText() ([]byte, error) { return hex.AppendEnco
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *ApprovalSignature) UnmarshalText(text []byte) error {
-	raw, err := hex.AppendDecode(nil, text)
-	if err != nil || len(raw) != len(s) {
-		return errors.New("a signature is damaged")
-	}
-	*s = ApprovalSignature(raw)
-	return nil
+	return codec.ParseHex(s[:], text, "a signature is damaged")
 }
 
 // CompareSignatures gives the order of an approval's signatures.

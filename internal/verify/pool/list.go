@@ -43,15 +43,18 @@ func (l List) Of(seat attested.Seat) int {
 }
 
 // Models returns each name that the pools answer to, once.
-func (l List) Models() (names []string) {
+func (l List) Models() []string { return each(l, func(p Pool) []string { return p.Models }) }
+
+// each returns the items that the pools have, once each and in the order of their first use.
+func each[T comparable](l List, of func(Pool) []T) (items []T) {
 	for _, p := range l {
-		for _, name := range p.Models {
-			if !slices.Contains(names, name) {
-				names = append(names, name)
+		for _, item := range of(p) {
+			if !slices.Contains(items, item) {
+				items = append(items, item)
 			}
 		}
 	}
-	return names
+	return items
 }
 
 // Serving returns the places of the pools that may answer a request for a model, best first.

@@ -62,7 +62,7 @@ func TestAManifestFromBeforeApprovalsIsOnePool(t *testing.T) {
 
 func TestATableIsReadAsItWasWritten(t *testing.T) {
 	a, table := twoRegions()
-	data := table.Marshal(a)
+	data := drafting.MarshalPools(table, a)
 	if got, err := pool.ParseTable(data, a); err != nil || !reflect.DeepEqual(got.Pools, table.Pools) {
 		t.Errorf("got %+v, %v", got, err)
 	}
@@ -97,10 +97,10 @@ func TestABadTableIsRefusedWithTheReason(t *testing.T) {
 
 func FuzzParseTable(f *testing.F) {
 	a, table := twoRegions()
-	f.Add(table.Marshal(a))
+	f.Add(drafting.MarshalPools(table, a))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		got, err := pool.ParseTable(data, a)
-		if err == nil && (got.Validate(a) != nil || !bytes.Equal(got.Marshal(a), data)) {
+		if err == nil && (got.Validate(a) != nil || !bytes.Equal(drafting.MarshalPools(got, a), data)) {
 			t.Fatalf("%+v is invalid, or has two encodings", got)
 		}
 	})

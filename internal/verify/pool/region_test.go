@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
 
@@ -19,7 +20,7 @@ func TestARegionsTagNeverChanges(t *testing.T) {
 func TestTheAppTeamSignsEachRegionsTag(t *testing.T) {
 	a, table := twoRegions()
 	us := pool.TagOf("us", "eu")
-	if data := table.Marshal(a); !bytes.Contains(data, slices.Concat([]byte("\x02eu"), make([]byte, 8), []byte("\x02us"), us[:])) {
+	if data := drafting.MarshalPools(table, a); !bytes.Contains(data, slices.Concat([]byte("\x02eu"), make([]byte, 8), []byte("\x02us"), us[:])) {
 		t.Errorf("got %q", data)
 	}
 }

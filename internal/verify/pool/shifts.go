@@ -94,30 +94,17 @@ func (s *Shifts) validate(leastLive int) error {
 	return nil
 }
 
-// MarshalShifts returns nil if no pool has any.
-func (t Table) MarshalShifts() []byte {
-	pools := slices.DeleteFunc(slices.Clone(t.Pools), func(p Pool) bool { return p.Shifts == nil })
-	if len(pools) == 0 {
-		return nil
-	}
-	var b cryptobyte.Builder
-	codec.AddList(&b, t.Zones, func(b *cryptobyte.Builder, zone manifest.Roster) { b.AddValue(zone) })
-	codec.AddList(&b, pools, func(b *cryptobyte.Builder, p Pool) {
-		b.AddUint8(uint8(t.Pools.Index(p.Name)))
-		b.AddUint16(uint16(p.Shifts.Drain / time.Minute))
-		codec.AddList(b, p.Shifts.Runs, func(b *cryptobyte.Builder, r Run) { b.AddUint32(uint32(r.Hours<<24 | r.Seats)) })
-	})
-	return b.BytesOrPanic()
-}
-
+// readShifts reads what drafting.MarshalShifts wrote: the zones, and then one or more pools in their order.
 func (t *Table) readShifts(s cryptobyte.String) bool {
+	last := -1
 	return codec.ReadList(&s, &t.Zones, func(s *cryptobyte.String, zone *manifest.Roster) bool { return zone.Read(s) }) &&
 		codec.ReadList(&s, new([]uint8), func(s *cryptobyte.String, place *uint8) bool {
 			var minutes uint16
-			if !s.ReadUint8(place) || int(*place) >= len(t.Pools) || !s.ReadUint16(&minutes) {
+			if !s.ReadUint8(place) || int(*place) <= last || int(*place) >= len(t.Pools) || !s.ReadUint16(&minutes) {
 				return false
 			}
-			p := &t.Pools[*place]
+			last = int(*place)
+			p := &t.Pools[last]
 			p.Shifts = &Shifts{Drain: time.Duration(minutes) * time.Minute, ring: interleave(p.Roster, t.Zones)}
 			return codec.ReadList(s, &p.Shifts.Runs, func(s *cryptobyte.String, r *Run) bool {
 				var word uint32
@@ -125,7 +112,7 @@ func (t *Table) readShifts(s cryptobyte.String) bool {
 				r.Hours, r.Seats = int(word>>24), int(word&(1<<24-1))
 				return ok
 			})
-		})
+		}) && last >= 0 && s.Empty()
 }
 
 // interleave orders a roster so that every stretch has each zone's share. The seats that are in no zone count as one more.

@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -33,8 +31,8 @@ type Table struct {
 	Pools List
 	// Zones are signed only with Shifts, which they spread evenly.
 	Zones []manifest.Roster
-	// tags are the regions' as they were signed. Every command signs those that TagOf gives, so a region's name fixes its tag for ever.
-	tags map[string]Tag
+	// Tags are the regions' as they were signed. Every command signs those that TagOf gives, so a region's name fixes its tag for ever.
+	Tags map[string]Tag
 }
 
 // TableOf returns the pools that an approval names, for a caller to read or change. An approval that names none
@@ -53,7 +51,7 @@ func TableOf(a *manifest.Approval) (Table, error) {
 	}
 	t, err := ParseTable(a.Annex.Sections[manifest.AnnexPools], a)
 	if shifts, has := a.Annex.Sections[manifest.AnnexShifts]; has && err == nil {
-		if len(shifts) == 0 || !t.readShifts(shifts) || !bytes.Equal(t.MarshalShifts(), shifts) {
+		if !t.readShifts(shifts) {
 			return Table{}, errMalformed
 		}
 		if err := t.Validate(a); err != nil {
@@ -126,44 +124,11 @@ func repeats[T comparable](items []T) bool {
 	return false
 }
 
-// Marshal encodes a table that is valid with the approval a. Pools of several regions often run the same releases,
-// so each measurement is written once: the approval's own first, and the others in the order of their first use.
-func (t Table) Marshal(a *manifest.Approval) []byte {
-	releases := slices.Clone(a.Releases)
-	for _, p := range t.Pools {
-		for _, release := range p.Releases {
-			if !slices.Contains(releases, release) {
-				releases = append(releases, release)
-			}
-		}
-	}
-	var b cryptobyte.Builder
-	codec.AddList(&b, releases[len(a.Releases):], func(b *cryptobyte.Builder, m attested.Measurement) { b.AddBytes(m[:]) })
-	regions := t.Pools.Regions()
-	codec.AddList(&b, regions, func(b *cryptobyte.Builder, name string) {
-		tag := cmp.Or(t.tags[name], TagOf(name, regions[0]))
-		codec.AddText(b, name)
-		b.AddBytes(tag[:])
-	})
-	b.AddUint8(uint8(len(t.Pools)))
-	for i, p := range t.Pools {
-		codec.AddText(&b, p.Name)
-		codec.AddList(&b, p.Models, codec.AddText)
-		b.AddUint8(uint8(slices.Index(regions, p.Region) + 1))
-		b.AddUint24(uint32(p.LeastLive))
-		if i > 0 {
-			b.AddValue(p.Roster)
-			codec.AddList(&b, p.Releases, func(b *cryptobyte.Builder, m attested.Measurement) { b.AddUint8(uint8(slices.Index(releases, m))) })
-		}
-	}
-	return b.BytesOrPanic()
-}
-
 var errMalformed = errors.New("the table of pools is malformed")
 
-// ParseTable decodes and validates what Marshal wrote for the approval a. Each table has one encoding.
+// ParseTable decodes and validates what drafting.MarshalPools wrote for the approval a. Each table has one encoding.
 func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
-	t := Table{tags: map[string]Tag{}}
+	t := Table{Tags: map[string]Tag{}}
 	var others []attested.Measurement
 	var regions []string
 	var count uint8
@@ -172,7 +137,7 @@ func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
 		codec.ReadList(&s, &regions, func(s *cryptobyte.String, name *string) bool {
 			var tag Tag
 			ok := codec.ReadText(s, name) && s.CopyBytes(tag[:])
-			t.tags[*name] = tag
+			t.Tags[*name] = tag
 			return ok
 		}) &&
 		s.ReadUint8(&count) && count <= Most
@@ -195,7 +160,10 @@ func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
 	if err := t.Validate(a); err != nil {
 		return Table{}, err
 	}
-	if !bytes.Equal(t.Marshal(a), data) {
+	// Each release and region is listed once, in the order of its first use. Only the first region may have the zero Tag.
+	untagged := func(region string) bool { return region != regions[0] && t.Tags[region] == Tag{} }
+	used := each(t.Pools, func(p Pool) []attested.Measurement { return p.Releases })
+	if !s.Empty() || !slices.Equal(releases, used) || !slices.Equal(regions, t.Pools.Regions()) || slices.ContainsFunc(regions, untagged) {
 		return Table{}, errMalformed
 	}
 	return t, nil

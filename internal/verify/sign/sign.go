@@ -5,7 +5,8 @@ package sign
 import (
 	"crypto/ed25519"
 	"encoding/hex"
-	"errors"
+
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 // A Kind of key signs for one purpose.
@@ -41,10 +42,5 @@ func (k Key[K]) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *Key[K]) UnmarshalText(text []byte) error {
-	raw, err := hex.DecodeString(string(text))
-	if err != nil || len(raw) != len(k) {
-		return errors.New("a public key is 64 hex digits")
-	}
-	*k = Key[K](raw)
-	return nil
+	return codec.ParseHex(k[:], text, "a public key is 64 hex digits")
 }

@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/drafting"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -73,7 +74,7 @@ func TestAnApprovedViewIsStillRead(t *testing.T) {
 		t.Fatal(v, err)
 	}
 	var proposal drafting.ProposedApproval
-	if err := config.Load("testdata/v2/approval.json", &proposal); err != nil || !proposal.Approval.Equal(v.Manifest().Approval) {
+	if err := config.Load("testdata/v2/approval.json", &proposal); err != nil || !amend.SameApproval(proposal.Approval, v.Manifest().Approval) {
 		t.Fatal(proposal, err)
 	}
 }

@@ -40,7 +40,7 @@ func TestTheFormatsOfHardwareAreStillRead(t *testing.T) {
 		}
 		bundle, _ := attest.ParseBundle(read("bundle"))
 		entry, err := logentry.Parse(read("enrolment"))
-		if e, ok := entry.(*logentry.Enrolment); !ok || e.Certificates[0] != bundle.Certificate || bundle.Quote.GPUs != (attest.GPUDigest{1}) {
+		if e, ok := entry.(*logentry.Enrolment); !ok || e.Certificates[0] != attest.CertificateOf(bundle) || bundle.Quote.GPUs != (attest.GPUDigest{1}) {
 			t.Errorf("%s: got %+v, %v", kind, entry, err)
 		}
 	}

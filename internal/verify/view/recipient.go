@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/nodeid"
 )
 
 // A Recipient is one seat's attested key under one verified view. Only Admit
@@ -67,7 +68,7 @@ func (v *Verified) authenticateBundle(seat attested.Seat, bundle []byte, now tim
 	if err != nil {
 		return nil, err
 	}
-	return &Recipient{v, b.Bytes(), quote, attested.KeyIDOf(quote.HPKEKey), anchor, guest}, nil
+	return &Recipient{v, b.Bytes(), quote, nodeid.KeyIDOf(quote.HPKEKey), anchor, guest}, nil
 }
 
 // Renew carries r over to v, without verifying the same signatures again.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -137,7 +138,7 @@ func cosigned(shipped *trustroot.Root, last Memory, v *View, withProof bool, now
 	}
 	// An approval changes a few times a month, so its signatures are checked, and its pools read, once.
 	approval := s.manifest.Approval
-	known := last.root == s.root && last.approval.Equal(approval) && approval != nil
+	known := last.root == s.root && approval != nil && reflect.DeepEqual(last.approval, approval)
 	pools := pool.List{pool.First(s.manifest, s.root.MinLiveSeats)}
 	switch {
 	case known && approval.HasPools():

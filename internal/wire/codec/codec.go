@@ -3,6 +3,8 @@
 package codec
 
 import (
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"time"
 
@@ -125,4 +127,14 @@ func AddBlob(b *cryptobyte.Builder, v []byte) {
 func ReadBlob(s *cryptobyte.String, v *[]byte) bool {
 	var n uint32
 	return s.ReadUint32(&n) && s.ReadBytes(v, int(n))
+}
+
+// ParseHex fills dst from text, which must spell exactly that many bytes. Otherwise its error is the complaint.
+func ParseHex(dst, text []byte, complaint string) error {
+	raw, err := hex.AppendDecode(nil, text)
+	if err != nil || len(raw) != len(dst) {
+		return errors.New(complaint)
+	}
+	copy(dst, raw)
+	return nil
 }

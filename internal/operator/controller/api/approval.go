@@ -150,7 +150,7 @@ func (o *Operator) amend(ctx context.Context, r redraft) error {
 		// Another command may have taken the serial.
 		before := state.InForce
 		state, err = o.Approval(ctx)
-		if err == nil && state.InForce.Equal(before) {
+		if err == nil && amend.SameApproval(state.InForce, before) {
 			return refusal
 		}
 	}
@@ -181,7 +181,7 @@ func (o *Operator) amendOnce(ctx context.Context, state ApprovalState, held offl
 		signers = append(signers, held.among(r.nextRoot.RootKeys, r.nextRoot.RootThreshold)...)
 	}
 	tried := trials.Signed{List: trialsFor(next, state, r.rollout)}
-	if next.Equal(state.InForce) && tried.List.Equal(trialsFor(next, state, Rollout{})) && !signAgain && next.Expiry.Sub(state.Now) > renewLocallyBefore {
+	if amend.SameApproval(next, state.InForce) && tried.List.Equal(trialsFor(next, state, Rollout{})) && !signAgain && next.Expiry.Sub(state.Now) > renewLocallyBefore {
 		return nil
 	}
 	next = drafting.NextApproval(next, state.Now.Add(drafting.ApprovalLife))

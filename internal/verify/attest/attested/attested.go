@@ -5,10 +5,10 @@ package attested
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 // MaxFleetName bounds a fleet's name, in bytes.
@@ -20,31 +20,18 @@ type Seat = nodeid.Seat
 // A Measurement identifies a node binary together with its configuration.
 type Measurement [sha256.Size]byte
 
-// ParseMeasurement parses the form that String returns.
-func ParseMeasurement(s string) (Measurement, error) {
-	raw, err := hex.DecodeString(s)
-	if err != nil || len(raw) != sha256.Size {
-		return Measurement{}, errors.New("a measurement is 64 hex digits")
-	}
-	return Measurement(raw), nil
-}
-
 func (m Measurement) String() string { return hex.EncodeToString(m[:]) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (m Measurement) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (m *Measurement) UnmarshalText(text []byte) (err error) {
-	*m, err = ParseMeasurement(string(text))
-	return err
+func (m *Measurement) UnmarshalText(text []byte) error {
+	return codec.ParseHex(m[:], text, "a measurement is 64 hex digits")
 }
 
 // A KeyID tells a node which of its keys a request is sealed to.
 type KeyID = nodeid.KeyID
-
-// KeyIDOf returns the ID of a node's HPKE public key.
-func KeyIDOf(hpkePublicKey []byte) KeyID { return nodeid.KeyIDOf(hpkePublicKey) }
 
 type (
 	// Certifying is the purpose for which an authority signs a certificate.

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// MaxBundleSize bounds a bundle, so that all can be padded to one size.
-	MaxBundleSize = nodeid.MaxBundleSize
 	// MaxHPKEKeySize is the size of an MLKEM768-X25519 public key.
 	MaxHPKEKeySize = 1216
 	// MaxCheckpointAge is how old the checkpoint in a quote may be. It bounds a
@@ -65,7 +63,7 @@ type Evidence struct{ Report, Certificate []byte }
 
 // ParseBundle parses a bundle. The result shares no memory with data.
 func ParseBundle(data []byte) (*Bundle, error) {
-	version, maxSize := byte(firstVersion), MaxBundleSize
+	version, maxSize := byte(firstVersion), nodeid.MaxBundleSize
 	if len(data) > 0 && data[0] >= hardwareVersion {
 		version, maxSize = hardwareVersion, nodeid.MaxHardwareBundleSize
 	}

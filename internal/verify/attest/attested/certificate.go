@@ -1,9 +1,7 @@
 package attested
 
 import (
-	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -17,7 +15,7 @@ import (
 const firstVersion, hardwareVersion = 1, 2
 
 // A Certificate says that a root key is one seat of one fleet.
-// Its text form, for files and JSON, is one line of base64.
+// Package attest writes one, and gives it a text form.
 type Certificate struct {
 	Fleet     string
 	Seat      Seat
@@ -32,7 +30,7 @@ type Certificate struct {
 // IssuedBy reports whether the authority signed c.
 func (c Certificate) IssuedBy(authority AuthorityKey) bool {
 	return authority.Verify(c.Fleet, c.Body(), c.Signature) &&
-		(c.version() == firstVersion || sign.Key[Enrolling](authority).Verify(c.Fleet, c.ChipBody(), c.ChipSignature))
+		(c.Version() == firstVersion || sign.Key[Enrolling](authority).Verify(c.Fleet, c.ChipBody(), c.ChipSignature))
 }
 
 // ChipBody returns what ChipSignature covers.
@@ -45,28 +43,15 @@ func (c Certificate) Body() []byte {
 	return append(binary.BigEndian.AppendUint32(nil, uint32(c.Seat)), c.RootKey[:]...)
 }
 
-// Marshal implements cryptobyte.MarshalingValue. It writes the version first.
-func (c Certificate) Marshal(b *cryptobyte.Builder) error {
-	b.AddUint8(c.version())
-	codec.AddText(b, c.Fleet)
-	b.AddBytes(c.Body())
-	b.AddBytes(c.Signature[:])
-	if c.version() == hardwareVersion {
-		b.AddUint8(uint8(c.Chip.Kind))
-		codec.AddText(b, c.Chip.ID)
-		b.AddBytes(c.ChipSignature[:])
-	}
-	return nil
-}
-
-func (c Certificate) version() uint8 {
+// Version returns the first byte of c and of its bundle.
+func (c Certificate) Version() uint8 {
 	if c.Chip == (evidence.Chip{}) {
 		return firstVersion
 	}
 	return hardwareVersion
 }
 
-// Read reads what Marshal wrote.
+// Read reads a certificate, which starts with its version.
 func (c *Certificate) Read(s *cryptobyte.String) bool {
 	var version uint8
 	*c = Certificate{}
@@ -76,21 +61,4 @@ func (c *Certificate) Read(s *cryptobyte.String) bool {
 		return ok && version == firstVersion
 	}
 	return ok && s.ReadUint8((*uint8)(&c.Chip.Kind)) && codec.ReadText(s, &c.Chip.ID) && c.Chip.Valid() && s.CopyBytes(c.ChipSignature[:])
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (c Certificate) MarshalText() ([]byte, error) {
-	var b cryptobyte.Builder
-	b.AddValue(c)
-	raw, err := b.Bytes()
-	return base64.StdEncoding.AppendEncode(nil, raw), err
-}
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (c *Certificate) UnmarshalText(text []byte) error {
-	raw, err := base64.StdEncoding.AppendDecode(nil, text)
-	if s := cryptobyte.String(raw); err != nil || !c.Read(&s) || !s.Empty() {
-		return errors.New("not a seat certificate of version 1 or 2")
-	}
-	return nil
 }

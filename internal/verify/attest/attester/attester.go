@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/nodeid"
 	"larchmere.example/blindlot/internal/verify/sign/signing"
@@ -62,7 +63,7 @@ func (s AuthoritySigner) Key() attest.AuthorityKey { return s.signer.Key() }
 
 // Certify issues a certificate. An authority certifies each seat number once.
 func (s AuthoritySigner) Certify(fleet string, seat attest.Seat, key attest.RootKey) attest.Certificate {
-	c := attest.Certificate{Fleet: fleet, Seat: seat, RootKey: key}
+	c := attest.Certificate{Certificate: attested.Certificate{Fleet: fleet, Seat: seat, RootKey: key}}
 	c.Signature = s.signer.Sign(fleet, c.Body())
 	return c
 }

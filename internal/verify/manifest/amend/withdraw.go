@@ -13,7 +13,7 @@ func Withdraws(m, prev *manifest.Manifest) bool {
 	if WithdrawsFromFirstPool(m, prev) {
 		return true
 	}
-	if m.Approval.Equal(prev.Approval) && slices.Equal(m.Releases, prev.Releases) {
+	if SameApproval(m.Approval, prev.Approval) && slices.Equal(m.Releases, prev.Releases) {
 		return false
 	}
 	// A table that cannot be read allows only the first pool.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/attest/attested"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
@@ -20,7 +21,7 @@ func TestTheFirstFormatOfEnrolmentsIsStillRead(t *testing.T) {
 	)
 	var e logentry.Enrolment
 	for seat := range attest.Seat(3) {
-		e.Certificates = append(e.Certificates, attest.Certificate{Seat: seat, Chip: evidence.Chip{Kind: evidence.TDX, ID: "chip"}})
+		e.Certificates = append(e.Certificates, attest.Certificate{Certificate: attested.Certificate{Seat: seat, Chip: evidence.Chip{Kind: evidence.TDX, ID: "chip"}}})
 	}
 	want := Records{RecordOf(&e, 7)}
 	want[0].Replaced = 1_800_000_000
