@@ -73,7 +73,7 @@ func (s *session) open(q workload.Question) {
 	s.link, s.transport = k.link, s.g.newTransport(k.link)
 	s.transport.Adopt(k.Kept)
 	if a := s.asking; a != nil {
-		a.record.Ticket, a.record.Connected = len(k.Tickets) > 0, slices.ContainsFunc(k.Conns, (*transport.Conn).Open)
+		a.record.Ticket, a.record.Connected = len(k.Tickets) > 0, slices.ContainsFunc(k.Conns, (*transport.Conn).Idle)
 	}
 }
 

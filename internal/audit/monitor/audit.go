@@ -102,7 +102,7 @@ func (a *audit) resume(shipped *trustroot.Root) (err error) {
 	// The config may have been updated past some of them.
 	newer := int(a.last.RootVersion()) - int(shipped.Version)
 	for _, entry := range a.Successors[len(a.Successors)-min(max(newer, 0), len(a.Successors)):] {
-		if a.root, err = a.root.Follow(entry); err != nil {
+		if a.root, err = logentry.FollowRoot(a.root, entry); err != nil {
 			return err
 		}
 	}
@@ -262,7 +262,7 @@ func (a *audit) checkRoots(m *manifest.Manifest) {
 		if i < len(a.last.Roots) || version <= a.root.Version {
 			continue
 		}
-		next, err := a.root.Follow(entry)
+		next, err := logentry.FollowRoot(a.root, entry)
 		if err != nil {
 			a.report(true, KindTrustRoot, "trust root %d is invalid: %v", version, err)
 			continue

@@ -169,7 +169,7 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 			logged.Index = index
 			return nil
 		}
-		next, err := d.root.Follow(entry)
+		next, err := logentry.FollowRoot(d.root, entry)
 		if err != nil {
 			return problem.New(problem.Forbidden, "%v", err)
 		}

@@ -77,7 +77,7 @@ func loadState(term log.Term, policy Policy, root *trustroot.Root) (*state, erro
 		if err != nil {
 			return nil, err
 		}
-		if s.root, err = s.root.Follow(entry); err != nil {
+		if s.root, err = logentry.FollowRoot(s.root, entry); err != nil {
 			return nil, err
 		}
 		amend.NameRoot(s.manifest, entry) // an earlier release may have logged it

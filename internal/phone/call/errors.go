@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // A Code names why a call failed. Codes never change meaning, so an app may store and translate them.
@@ -47,12 +48,7 @@ func (c Code) Error() string { return string(c) }
 
 // Refusal reports whether c is a refusal on grounds of trust.
 func (c Code) Refusal() bool {
-	switch c {
-	case UntrustedLog, SplitView, StaleLog, WrongClock, FleetTooSmall, UntrustedNode, UpdateApp:
-		return true
-	default:
-		return false
-	}
+	return slices.Contains([]Code{UntrustedLog, SplitView, StaleLog, WrongClock, FleetTooSmall, UntrustedNode, UpdateApp}, c)
 }
 
 // advice is in words for a patient, who knows nothing of logs or nodes. The Kotlin library's blindlot.xml repeats it, for translators.

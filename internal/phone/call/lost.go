@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/ohttp/encap"
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 // This file decides when a region is lost, and when it is back.
@@ -270,7 +271,7 @@ func (d *Device) Probed(now Time, p Probe, o *Offer) *Request {
 	})
 	return &Request{
 		pool: place, Need: question.Room, Root: p.Request.Root, Server: p.relay, QUIC: !trustroot.IsWhole(p.relay), Stock: d.routes.isStock(now, p.relay),
-		Gateway: key, Mode: encap.Plain, Inner: seal.Pieces{asks.RoomRequest()}, ReplySize: asks.ReplySize,
+		Gateway: key, Mode: outer.Plain, Inner: seal.Pieces{asks.RoomRequest()}, ReplySize: asks.ReplySize,
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/exchange/asks"
 	"larchmere.example/blindlot/internal/wire/joint/viewask"
 	"larchmere.example/blindlot/internal/wire/ohttp/encap"
+	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/refusal"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -39,7 +40,7 @@ type Request struct {
 
 	// A request to a gateway is Inner, in a new outer layer of that Mode under the Gateway key.
 	Gateway *encap.KeyConfig
-	Mode    encap.Mode
+	Mode    outer.Mode
 	Inner   seal.Pieces
 	Message *seal.Message // Inner, if the reply may be the answer
 	Else    *Request      // for a cancel, what to send if this reaches no gateway
@@ -217,17 +218,17 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send, through Reg
 	x.WithView = s.WithView && !x.Stock
 	switch s.Need {
 	case question.Opinion:
-		x.Mode, x.Inner = encap.Plain, seal.Pieces{asks.LogSizeRequest()}
+		x.Mode, x.Inner = outer.Plain, seal.Pieces{asks.LogSizeRequest()}
 	case question.Room:
 		if snap.drawable == nil || c.lot(snap).from == nil {
 			return &question.Fault{Cause: question.Outdated}
 		}
-		x.Mode, x.Inner = encap.Plain, seal.Pieces{asks.RoomRequest()}
+		x.Mode, x.Inner = outer.Plain, seal.Pieces{asks.RoomRequest()}
 		x.pool = snap.drawable.Pools().Index(c.lot(snap).from.Pool().Name)
 	case question.Bundle:
-		x.Mode = encap.Plain
+		x.Mode = outer.Plain
 	default:
-		x.Mode = encap.Chunked
+		x.Mode = outer.Chunked
 	}
 	if s.Guard && x.Stock {
 		return &question.Fault{Cause: question.Unguarded}

@@ -26,9 +26,6 @@ type Offer struct {
 
 // ParseAge reads the field that gives an Offer's Age. None, or one that cannot be read, means fresh.
 func ParseAge(field string) time.Duration {
-	if field == "" {
-		return 0
-	}
 	seconds, _ := strconv.Atoi(field)
 	return time.Duration(min(seconds, 1<<20)) * time.Second
 }

@@ -143,19 +143,9 @@ func (q Question) clean() (call.Question, error) {
 
 // describeChat fills in what the draw and the chat's secret go by.
 func describeChat(request *chat.Request, c *call.Question) {
-	var users [][]byte
-	for _, turn := range request.Turns() {
-		users = append(users, turn.User)
-		if c.Said = turn.Answer; turn.Followed {
-			c.LastAnswer = turn.Answer
-		}
-	}
-	for i, m := range request.Messages {
-		if c.Messages++; m.Role == chat.Assistant {
-			c.Answers, c.BeforeAnswer = c.Answers+1, i
-		}
-	}
-	c.Chat, c.Content, c.Sampled = true, draw.Chat(users[1:], request.Setting()), request.Sampled()
+	h := request.History()
+	c.Chat, c.Content, c.Said = true, draw.Chat(h.Users, h.Setting), h.Said
+	c.Claim = call.Claim{Answers: h.Answers, LastAnswer: h.LastAnswer, Messages: len(request.Messages), BeforeAnswer: h.BeforeAnswer, Sampled: request.Sampled()}
 }
 
 // An asking is a run for an answer, from the app's call until its end is recorded.
@@ -200,7 +190,7 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	if head := cleaned.Request.Head; c.config.linger > 0 {
 		head.Header = append(head.Header, layout.Linger(c.config.linger))
 	}
-	spec := question.Call{MaxAttempts: q.MaxAttempts, Linger: c.config.linger, Attended: ctx.Value(attendedKey{}) != nil}
+	spec := question.Call{MaxAttempts: q.MaxAttempts, Linger: c.config.linger, Attended: ctx.Value(AttendedKey{}) != nil}
 	spec.Deadline, _ = ctx.Deadline()
 	ctx, cancel := context.WithCancel(ctx)
 

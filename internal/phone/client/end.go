@@ -30,7 +30,7 @@ func (a *asking) end(cause error, e call.Ending) error {
 	var record call.Record
 	var farewell *call.Request
 	a.with(func(now call.Time) { record, farewell = a.call.End(now, e) })
-	delivery, _ := a.ctx.Value(deliveryKey{}).(*Delivery)
+	delivery, _ := a.ctx.Value(DeliveryKey{}).(*Delivery)
 	delivery = cmp.Or(delivery, new(Delivery))
 	if farewell != nil {
 		delivery.Canceling.Go(a.aside(farewell, call.FarewellLimit, nil))
@@ -81,13 +81,8 @@ type Delivery struct {
 	Canceling sync.WaitGroup // counts the question's cancel while that is on its way
 }
 
-type deliveryKey struct{}
-
-// WithDelivery returns a context for one question, and its Delivery.
-func WithDelivery(ctx context.Context) (context.Context, *Delivery) {
-	d := new(Delivery)
-	return context.WithValue(ctx, deliveryKey{}, d), d
-}
+// A DeliveryKey holds, in a context, the *Delivery of its one question.
+type DeliveryKey struct{}
 
 // Doubt has the same request go to the same seat if it comes again soon. It does nothing unless the question has been answered.
 func (d *Delivery) Doubt() {

@@ -205,7 +205,7 @@ func (x *fetch) getWhole(ctx context.Context, url string, header http.Header, bo
 // askGateway sends the inner request in a new outer layer, so that no relay can tell that two are of one question.
 func (x *fetch) askGateway(ctx context.Context) call.Result {
 	header := http.Header{"Content-Type": {x.Mode.RequestType()}}
-	if x.Mode == encap.Chunked {
+	if x.Mode == outer.Chunked {
 		header.Set(outer.IncrementalField, outer.Incremental)
 	}
 	if x.WithView {

@@ -43,12 +43,8 @@ type posted struct {
 	deliver func()
 }
 
-type attendedKey struct{}
-
-// Attended marks the calls of a caller that has a time limit of its own, which it cannot state. See question.Call.
-func Attended(ctx context.Context) context.Context {
-	return context.WithValue(ctx, attendedKey{}, true)
-}
+// An AttendedKey marks the context of a caller that has a time limit of its own, which it cannot state. See question.Call.
+type AttendedKey struct{}
 
 // newRun returns a run that has yet to be given its call.
 func (c *Client) newRun(ctx context.Context) *run {

@@ -3,6 +3,7 @@ package proxy
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -42,7 +43,8 @@ func (p *proxy) ask(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	takeTurn(r, body)
-	ctx, delivery := client.WithDelivery(client.Attended(ctx))
+	delivery := new(client.Delivery)
+	ctx = context.WithValue(context.WithValue(ctx, client.AttendedKey{}, true), client.DeliveryKey{}, delivery)
 	defer watchDelivery(r, delivery)
 	var trace blindlot.Trace
 	question := r.Clone(blindlot.WithTrace(ctx, &trace))

@@ -21,11 +21,9 @@ var (
 
 // A channel carries one request and its response. It is a QUIC stream.
 type channel interface {
-	io.Writer
+	io.ReadWriter
 	// endRequest says that nothing more will be written.
 	endRequest()
-	// awaitResponse returns once the response's first byte has come.
-	awaitResponse(context.Context) (*responses, error)
 	// release ends the channel, and any Write or wait. It is called once.
 	release(outcome)
 }
@@ -39,43 +37,30 @@ const (
 	closing         // the same, but the server takes no more requests on this connection
 )
 
-// responses reads HTTP/1.1 responses with net/http's parser.
-type responses struct {
-	bufio.Reader
-	limit io.LimitedReader
-}
-
-func newResponses(r io.Reader) *responses {
-	in := &responses{limit: io.LimitedReader{R: r}}
-	in.Reader = *bufio.NewReaderSize(&in.limit, 1<<10)
-	return in
-}
-
-func (in *responses) await() error {
-	in.limit.N = maxHead
-	_, err := in.Peek(1)
-	return err
-}
-
-// next returns the first response that is not an interim one. Each of those is a heartbeat.
-func (in *responses) next(r *request) (*http.Response, error) {
+// readResponse returns the first HTTP/1.1 response that is not an interim one. Each of those is a heartbeat.
+func (r *request) readResponse(from io.Reader) (*http.Response, error) {
+	limit := &io.LimitedReader{R: from, N: maxHead}
+	in := bufio.NewReaderSize(limit, 1<<10)
+	if _, err := in.Peek(1); err != nil {
+		return nil, unanswered{err}
+	}
 	for {
-		resp, err := http.ReadResponse(&in.Reader, r.Request)
+		resp, err := http.ReadResponse(in, r.Request)
 		switch {
-		case in.limit.N <= 0:
+		case limit.N <= 0:
 			return nil, errLongHead
 		case err != nil:
 			return nil, err
 		case resp.StatusCode == http.StatusSwitchingProtocols:
 			return nil, errUpgraded
 		case resp.StatusCode >= http.StatusOK:
-			in.limit.N = math.MaxInt64
+			limit.N = math.MaxInt64
 			resp.Header.Del(pushedField)
 			return resp, nil
 		case r.options.Heartbeat != nil:
 			// As in net/http, a caller that watches interim responses decides how many it will take.
 			r.heartbeat()
-			in.limit.N = maxHead
+			limit.N = maxHead
 		}
 	}
 }
@@ -138,11 +123,7 @@ func (x *exchange) write() {
 }
 
 func (x *exchange) receive() (*http.Response, error) {
-	in, err := x.channel.awaitResponse(x.request.ctx)
-	if err != nil {
-		return nil, x.fail(unanswered{err})
-	}
-	resp, err := in.next(x.request)
+	resp, err := x.request.readResponse(x.channel)
 	if err != nil {
 		return nil, x.fail(err)
 	}

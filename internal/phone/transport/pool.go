@@ -140,7 +140,8 @@ func (c *Conn) expire() {
 	c.close()
 }
 
-func (c *Conn) idle() bool {
+// Idle reports whether the connection has no request, and still takes one.
+func (c *Conn) Idle() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.users == 0 && !c.retired
@@ -169,7 +170,7 @@ func (t *Transport) prune() {
 	now := t.now()
 	idle := 0
 	for _, c := range slices.Backward(t.conns) {
-		if !c.idle() {
+		if !c.Idle() {
 			continue
 		}
 		idle++
@@ -199,7 +200,7 @@ func (t *Transport) newest(addr string, fits func(*Conn) bool) *Conn {
 // idleTCP needs t.mu.
 func (t *Transport) idleTCP(addr string) *Conn {
 	t.prune()
-	return t.newest(addr, func(c *Conn) bool { return c.tcp != nil && c.idle() })
+	return t.newest(addr, func(c *Conn) bool { return c.tcp != nil && c.Idle() })
 }
 
 func (t *Transport) hasIdleTCP(addr string) bool {
@@ -241,7 +242,7 @@ func (t *Transport) retire(match func(*Conn) bool) {
 // choose picks the connection that answers r soonest.
 func (t *Transport) choose(to target, r *request) route {
 	if r.options.Fresh {
-		t.retire(func(c *Conn) bool { return c.addr == to.addr || c.idle() })
+		t.retire(func(c *Conn) bool { return c.addr == to.addr || c.Idle() })
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -314,7 +315,7 @@ func (t *Transport) Release() Kept {
 		ticket.udpWorks = t.udp.Load() == udpWorks
 	}
 	t.conns = slices.DeleteFunc(t.conns, func(c *Conn) bool {
-		if !c.idle() {
+		if !c.Idle() {
 			return false
 		}
 		kept.Conns = append(kept.Conns, c)
@@ -338,11 +339,4 @@ func (t *Transport) Adopt(kept Kept) {
 	}
 	t.conns = append(t.conns, kept.Conns...)
 	t.tickets = append(t.tickets, kept.Tickets...)
-}
-
-// Open reports whether the connection still takes requests.
-func (c *Conn) Open() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.retired
 }

@@ -247,17 +247,12 @@ func TestARefusalInTheMiddleOfAnUploadIsRead(t *testing.T) {
 // canned is a channel whose server sends fixed bytes.
 type canned struct {
 	io.Writer
-	from     io.Reader
+	io.Reader
 	released []outcome
 }
 
 func (*canned) endRequest()         {}
 func (c *canned) release(o outcome) { c.released = append(c.released, o) }
-
-func (c *canned) awaitResponse(context.Context) (*responses, error) {
-	in := newResponses(c.from)
-	return in, in.await()
-}
 
 // Whatever a server sends, the exchange ends once, reads a bounded head, and agrees with net/http.
 func FuzzResponse(f *testing.F) {
@@ -268,7 +263,7 @@ func FuzzResponse(f *testing.F) {
 	f.Add(strings.Repeat("HTTP/1.1 100 Continue\r\n\r\n", 5000) + "HTTP/1.1 204 None\r\n\r\n")
 	f.Fuzz(func(t *testing.T, sent string) {
 		from := strings.NewReader(sent)
-		ch := &canned{Writer: io.Discard, from: from}
+		ch := &canned{Writer: io.Discard, Reader: from}
 		resp, err := newRequest(get(t.Context(), &url.URL{Scheme: "https", Host: "r"}, Options{})).exchange(t.Context(), ch)
 		if read := len(sent) - from.Len(); read > maxHead {
 			t.Errorf("read %d bytes of head", read)

@@ -23,36 +23,27 @@ const (
 
 // Development reports whether r belongs to a development fleet, whose parties'
 // keys all lie in one folder. Such a fleet keeps no promise against its operator.
-func (r *Root) Development() bool {
-	marked, _ := extension[bool](r, keyDevelopment) // Validate reports a wrong type.
-	return marked
-}
+func (r *Root) Development() bool { return setting[bool](r, keyDevelopment) }
 
 // MarkDevelopment makes Development true.
 func (r *Root) MarkDevelopment() { r.SetExtension(keyDevelopment, "true") }
 
 // MinApprovalSerial returns the lowest serial of an approval that r accepts.
-func (r *Root) MinApprovalSerial() uint32 {
-	serial, _ := extension[uint32](r, KeyMinApprovalSerial) // Validate reports a wrong type.
-	return serial
-}
+func (r *Root) MinApprovalSerial() uint32 { return setting[uint32](r, KeyMinApprovalSerial) }
 
 // DemandsPools reports whether r refuses an approval that names no pools. The operator could otherwise leave them out.
-func (r *Root) DemandsPools() bool {
-	demanded, _ := extension[bool](r, KeyPools) // Validate reports a wrong type.
-	return demanded || r.Shifts
-}
+func (r *Root) DemandsPools() bool { return setting[bool](r, KeyPools) || r.Shifts }
 
 // DemandsLoggedChips reports whether a bundle must prove that the log names its chip.
-func (r *Root) DemandsLoggedChips() bool {
-	demanded, _ := extension[bool](r, KeyLoggedChips) // Validate reports a wrong type.
-	return demanded && r.Hardware
-}
+func (r *Root) DemandsLoggedChips() bool { return setting[bool](r, KeyLoggedChips) && r.Hardware }
 
 // Views returns the whole URLs that serve views, if r lists any apart from its relays.
-func (r *Root) Views() []string {
-	urls, _ := extension[[]string](r, keyViews) // Validate reports a wrong type.
-	return urls
+func (r *Root) Views() []string { return setting[[]string](r, keyViews) }
+
+// setting returns an extension's value, or zero if it is missing. Validate reports a wrong type.
+func setting[T any](r *Root, key string) T {
+	value, _ := extension[T](r, key)
+	return value
 }
 
 func extension[T any](r *Root, key string) (value T, err error) {
@@ -145,7 +136,7 @@ type Region struct {
 
 // Regions returns r's regions with their servers. A root that lists none has one, with no name.
 func (r *Root) Regions() []Region {
-	regions, _ := extension[[]Region](r, KeyRegions) // Validate reports a wrong type.
+	regions := setting[[]Region](r, KeyRegions)
 	if len(regions) == 0 {
 		regions = []Region{{}}
 	}

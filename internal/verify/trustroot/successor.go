@@ -32,15 +32,6 @@ func (r *Root) Next(s *manifest.Successor) (*Root, error) {
 	return next, nil
 }
 
-// Follow is Next for a successor as it stands in the log.
-func (r *Root) Follow(entry []byte) (*Root, error) {
-	s, err := manifest.ParseSuccessor(entry)
-	if err != nil {
-		return nil, err
-	}
-	return r.Next(s)
-}
-
 // SuccessorVersion returns the version that a successor claims, unverified.
 func SuccessorVersion(entry []byte) (uint32, error) {
 	s, err := manifest.ParseSuccessor(entry)

@@ -165,9 +165,20 @@ func TestTurns(t *testing.T) {
 		{"role":"assistant","content":"a","tool_calls":[{"function":{"name":"f"}}]},{"role":"tool","content":"t"},
 		{"role":"assistant","content":[{"type":"text","text":"b"}]},{"role":"user","content":"two"},
 		{"role":"user","content":[{"type":"text","text":"th"},{"type":"text","text":"ree"}]}]}`))
-	want := []Turn{{nil, "", true}, {[]byte("one"), "ab", true}, {[]byte("two"), "", true}, {[]byte("three"), "", false}}
-	if err != nil || !reflect.DeepEqual(r.Turns(), want) {
-		t.Errorf("got %+v, %v", r.Turns(), err)
+	if err != nil {
+		t.Fatal(err)
+	}
+	one, two, three := []byte("one"), []byte("two"), []byte("three")
+	for messages, want := range map[int]History{
+		2: {Users: [][]byte{one}, Setting: []byte("s")},
+		3: {Users: [][]byte{one}, Setting: []byte("sa"), Said: "a", LastAnswer: "a", Answers: 1, BeforeAnswer: 2},
+		5: {Users: [][]byte{one}, Setting: []byte("satb"), Said: "ab", LastAnswer: "ab", Answers: 2, BeforeAnswer: 4},
+		6: {Users: [][]byte{one, two}, Setting: []byte("satb"), LastAnswer: "ab", Answers: 2, BeforeAnswer: 4},
+		7: {Users: [][]byte{one, two, three}, Setting: []byte("satb"), Answers: 2, BeforeAnswer: 4},
+	} {
+		if got := (&Request{Messages: r.Messages[:messages]}).History(); !reflect.DeepEqual(got, want) {
+			t.Errorf("%d messages gave %+v", messages, got)
+		}
 	}
 }
 
@@ -225,7 +236,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		r.Turns()
+		r.History()
 		once := r.Encode()
 		if twice, err := scrub(string(once)); err != nil || !bytes.Equal(once, []byte(twice)) {
 			t.Fatalf("%s became %s, %v", once, twice, err)

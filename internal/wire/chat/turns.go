@@ -2,59 +2,44 @@ package chat
 
 import (
 	"bytes"
-	"slices"
 )
 
-// A Turn is a user's message, with what the assistant said to it.
-type Turn struct {
-	// User is the same for the same words and photos, whether the app wrote a string or a list of parts.
-	User []byte
-	// Answer is the text of all the assistant's messages before the next turn.
-	Answer string
-	// Followed says that somebody has spoken since, as when the app returns a tool's result. A system message or a blank answer is no speech.
-	Followed bool
+// A History is what a chat's messages say of its turns. A turn is a user's message, with what the assistant said to it.
+type History struct {
+	// Users has each turn's message, which is the same for the same words and photos, whether the app wrote a string or a list of parts.
+	// Setting is the content of all the other messages.
+	Users   [][]byte
+	Setting []byte
+	// Said is the text of all the assistant's messages since the user's last. LastAnswer is that too if somebody has spoken since the user,
+	// as when the app returns a tool's result, and otherwise that of the turn before. A system message or a blank answer is no speech.
+	Said, LastAnswer string
+	// Answers counts the assistant's messages, and BeforeAnswer the messages before its last.
+	Answers, BeforeAnswer int
 }
 
-// Turns returns the chat's turns, oldest first. The first has no User, and holds what the assistant said before any user spoke.
-func (r *Request) Turns() []Turn {
-	turns := []Turn{{Answer: answerIn(r.Messages), Followed: slices.ContainsFunc(r.Messages, speaks)}}
+// History reads the request's messages.
+func (r *Request) History() (h History) {
+	var said, earlier []byte
+	followed := false
 	for i, m := range r.Messages {
 		if m.Role == User {
-			rest := r.Messages[i+1:]
-			turns = append(turns, Turn{User: m.Content.identity(), Answer: answerIn(rest), Followed: slices.ContainsFunc(rest, speaks)})
+			h.Users, earlier, said, followed = append(h.Users, m.Content.identity()), said, nil, false
+			continue
 		}
+		if m.Role == Assistant {
+			said, h.Answers, h.BeforeAnswer = m.Content.Append(said), h.Answers+1, i
+		}
+		h.Setting, followed = m.Content.Append(h.Setting), followed || speaks(m)
 	}
-	return turns
+	if h.Said, h.LastAnswer = string(said), string(earlier); followed {
+		h.LastAnswer = h.Said
+	}
+	return h
 }
 
 func speaks(m Message) bool {
 	blank := m.Role == Assistant && len(m.ToolCalls) == 0 && len(bytes.TrimSpace(m.Content.Append(nil))) == 0
 	return !blank && m.Role != System && m.Role != Developer
-}
-
-// answerIn returns the text of the assistant's messages before the first of a user.
-func answerIn(messages []Message) string {
-	var answer []byte
-	for _, m := range messages {
-		if m.Role == User {
-			break
-		}
-		if m.Role == Assistant {
-			answer = m.Content.Append(answer)
-		}
-	}
-	return string(answer)
-}
-
-// Setting returns the content of all the messages that are not the user's.
-func (r *Request) Setting() []byte {
-	var setting []byte
-	for _, m := range r.Messages {
-		if m.Role != User {
-			setting = m.Content.Append(setting)
-		}
-	}
-	return setting
 }
 
 // identity is like Append, but spares a photo the trip through base64.

@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/exchange/asks"
+	"larchmere.example/blindlot/internal/wire/outer"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/problem/outgoing"
 	"larchmere.example/blindlot/internal/wire/token"
@@ -17,7 +18,7 @@ import (
 
 // The constants of package asks.
 const (
-	OHTTPPath         = asks.OHTTPPath
+	OHTTPPath         = outer.Path
 	BundleType        = asks.BundleType
 	ReplySize         = asks.ReplySize
 	HardwareReplySize = asks.HardwareReplySize
@@ -28,8 +29,8 @@ const (
 	PartPath          = asks.PartPath
 	LogSizePath       = asks.LogSizePath
 	RoomPath          = asks.RoomPath
-	TokenField        = asks.TokenField
-	Unspent           = asks.Unspent
+	TokenField        = outer.TokenField
+	Unspent           = outer.Unspent
 )
 
 // The functions of package asks.

@@ -6,13 +6,16 @@
 // then its Response; a gateway calls NewRequestOpener and then its Response.
 package ohttp
 
-import "larchmere.example/blindlot/internal/wire/ohttp/encap"
+import (
+	"larchmere.example/blindlot/internal/wire/ohttp/encap"
+	"larchmere.example/blindlot/internal/wire/outer"
+)
 
 // What both ends share, and the client's end, are in package encap, which the phone links alone.
 
 type (
 	// A Mode says whether a message is sealed whole or in chunks.
-	Mode = encap.Mode
+	Mode = outer.Mode
 	// A KeyConfig is a gateway's public key configuration.
 	KeyConfig = encap.KeyConfig
 	// A ResponseOpener opens a response.
@@ -21,8 +24,8 @@ type (
 
 // The modes, and the bound of a Plain message.
 const (
-	Plain    = encap.Plain
-	Chunked  = encap.Chunked
+	Plain    = outer.Plain
+	Chunked  = outer.Chunked
 	MaxPlain = encap.MaxPlain
 )
 

@@ -29,18 +29,10 @@ func Size(n int) int {
 
 // Read decodes the integer at the start of b. The size is 0 if b is too short.
 func Read(b []byte) (v uint64, size int) {
-	if len(b) == 0 {
-		return 0, 0
+	if v, rest, done := new(Scanner).Scan(b); done {
+		return v, len(b) - len(rest)
 	}
-	size = 1 << (b[0] >> 6)
-	if len(b) < size {
-		return 0, 0
-	}
-	v = uint64(b[0] & 0x3f)
-	for _, c := range b[1:size] {
-		v = v<<8 | uint64(c)
-	}
-	return v, size
+	return 0, 0
 }
 
 // A Scanner decodes integers that may be split across pieces of input.

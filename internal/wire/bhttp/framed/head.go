@@ -131,12 +131,7 @@ func (p *parser) response() (r Response) {
 func trim(value string) string { return strings.Trim(value, " \t") }
 
 func isVisible(s string) bool {
-	for i := range len(s) {
-		if s[i] <= ' ' || s[i] >= 0x7f {
-			return false
-		}
-	}
-	return true
+	return !strings.ContainsFunc(s, func(r rune) bool { return r <= ' ' || r >= 0x7f })
 }
 
 func isToken(s string) bool {

@@ -11,9 +11,6 @@ import (
 	"larchmere.example/blindlot/internal/wire/token"
 )
 
-// OHTTPPath is where relays and gateways take encapsulated requests.
-const OHTTPPath = outer.Path
-
 // The targets inside an encapsulated request.
 const (
 	Authority  = "gateway.invalid"
@@ -34,12 +31,6 @@ const (
 // BundleType is the media type of a seat's bundle. With status 200 it answers a
 // bundle request. With 409 it says that a question's key was stale.
 const BundleType = "application/blindlot-bundle"
-
-// A refusal has TokenField set to Unspent when no spend of its token was tried.
-const (
-	TokenField = outer.TokenField
-	Unspent    = outer.Unspent
-)
 
 // ReplySize is the size of every reply that is not an answer, so that a relay
 // cannot tell a bundle from a refusal, or one refusal from another.
@@ -92,4 +83,4 @@ func PartRequest() *framed.Request { return post(PartPath) }
 func IsBundle(head *framed.Response) bool { return head.Header.Get(contentType) == BundleType }
 
 // IsUnspent reports whether a reply says that no spend of the token was tried.
-func IsUnspent(head *framed.Response) bool { return head.Header.Get(TokenField) == Unspent }
+func IsUnspent(head *framed.Response) bool { return head.Header.Get(outer.TokenField) == outer.Unspent }

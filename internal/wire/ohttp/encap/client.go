@@ -6,16 +6,17 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/wire/chunk"
+	"larchmere.example/blindlot/internal/wire/outer"
 )
 
 // Seal encapsulates a binary HTTP request, which is given in pieces, to the holder of a key.
 // All its chunks but the last are full, so they show nothing but the request's size.
-func Seal(config *KeyConfig, mode Mode, pieces ...[]byte) ([]byte, *ResponseOpener, error) {
+func Seal(config *KeyConfig, mode outer.Mode, pieces ...[]byte) ([]byte, *ResponseOpener, error) {
 	sealed, cipher, exchange, err := Start(config, mode)
 	if err != nil {
 		return nil, nil, err
 	}
-	if mode == Plain {
+	if mode == outer.Plain {
 		return cipher.Seal(sealed, slices.Concat(pieces...), nil), exchange.Response(), nil
 	}
 	left, rest := 0, net.Buffers(slices.Clone(pieces))
@@ -32,7 +33,7 @@ func Seal(config *KeyConfig, mode Mode, pieces ...[]byte) ([]byte, *ResponseOpen
 }
 
 // Start returns what a new request begins with, the cipher of the rest, and what keys its response.
-func Start(config *KeyConfig, mode Mode) (prefix []byte, _ chunk.SealingCipher, _ Exchange, _ error) {
+func Start(config *KeyConfig, mode outer.Mode) (prefix []byte, _ chunk.SealingCipher, _ Exchange, _ error) {
 	header := config.suite.AppendHeader(make([]byte, 0, PrefixSize), config.ID())
 	enc, context, err := hpke.NewSender(config.key, KDF, config.suite.AEAD, AppendInfo(make([]byte, 0, maxInfoSize), mode, header))
 	if err != nil {

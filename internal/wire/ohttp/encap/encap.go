@@ -11,23 +11,14 @@ import (
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
-// A Mode says whether a message is sealed whole or in chunks.
-type Mode = outer.Mode
-
-// The modes.
-const (
-	Plain   = outer.Plain
-	Chunked = outer.Chunked
-)
-
 // MaxPlain bounds a Plain message, which must be held whole before any of it can
 // be trusted. Larger ones have to be Chunked.
 const MaxPlain = 1 << 20
 
 // Labels are the HPKE labels of each Mode.
 var Labels = [...]struct{ Request, Response string }{
-	Plain:   {"message/bhttp request", "message/bhttp response"},
-	Chunked: {"message/bhttp chunked request", "message/bhttp chunked response"},
+	outer.Plain:   {"message/bhttp request", "message/bhttp response"},
+	outer.Chunked: {"message/bhttp chunked request", "message/bhttp chunked response"},
 }
 
 // The sizes of what a request starts with.
@@ -38,13 +29,13 @@ const (
 )
 
 // AppendInfo appends the HPKE info of a request with that header.
-func AppendInfo(dst []byte, m Mode, header []byte) []byte {
+func AppendInfo(dst []byte, m outer.Mode, header []byte) []byte {
 	return append(append(append(dst, Labels[m].Request...), 0), header...)
 }
 
 // An Exchange is what a request leaves behind to key its response.
 type Exchange struct {
-	Mode   Mode
+	Mode   outer.Mode
 	Suite  *Suite
 	Enc    []byte
 	Secret []byte
@@ -91,8 +82,8 @@ type Body struct {
 }
 
 // Open appends the plaintext of src to dst.
-func (b *Body) Open(mode Mode, dst, src []byte, end bool) ([]byte, error) {
-	if mode == Chunked {
+func (b *Body) Open(mode outer.Mode, dst, src []byte, end bool) ([]byte, error) {
+	if mode == outer.Chunked {
 		return b.Chunks.Append(dst, src, end)
 	}
 	whole, err := Hold(&b.held, src, end, MaxPlain+chunk.TagSize)
