@@ -12,13 +12,14 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
 // epochOf returns the one epoch, with the members of its shard.
 func epochOf(shard ledger.Shard) manifest.LedgerEpoch {
 	e := epoch
-	e.Members = manifest.ShardMembers{0: shard.Members()}
+	e.RawMembers = string(ledgerterms.ShardMembers{0: shard.Members()}.Marshal())
 	return e
 }
 

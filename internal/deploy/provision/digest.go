@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 // digestKeysFile says which of the ledger's digest keys exist. Without it, key 0 is the only one.
@@ -23,7 +24,7 @@ type digestKeys struct {
 	Current uint16    `json:"current"`
 	Since   time.Time `json:"since,omitzero"`
 	// Checks are those of the listed keys. Earlier releases wrote none.
-	Checks manifest.DigestChecks `json:"checks,omitempty"`
+	Checks ledgerterms.DigestChecks `json:"checks,omitempty"`
 }
 
 func (d digestKeys) newest() uint16 { return slices.Max(d.Listed) }
@@ -46,7 +47,7 @@ func (j *job) digestKeyIDs() digestKeys {
 
 // keepDigestKeys keeps the keys that are listed, and records them with their check values.
 func (j *job) keepDigestKeys(keys digestKeys) {
-	checks := manifest.DigestChecks{}
+	checks := ledgerterms.DigestChecks{}
 	for _, id := range keys.Listed {
 		checks[id] = j.digestCheck(id)
 		if recorded, known := keys.Checks[id]; known && recorded != checks[id] && len(j.keyFiles) == 0 { // else it is missing, which keys reports
@@ -57,22 +58,22 @@ func (j *job) keepDigestKeys(keys digestKeys) {
 	j.writeJSON(publicFile(Operator, digestKeysFile), keys)
 }
 
-func (j *job) digestCheck(id uint16) manifest.KeyCheck {
+func (j *job) digestCheck(id uint16) ledgerterms.KeyCheck {
 	return ledger.KeyCheck(j.keepSeed(secretFile(Operator, ledger.KeyFile(id))))
 }
 
 // digestKeys returns the keys that the log uses or is set to use. A check value is zero if the log has none.
-func (f InForce) digestKeys() manifest.DigestChecks {
-	logged := manifest.DigestChecks{}
+func (f InForce) digestKeys() ledgerterms.DigestChecks {
+	logged := ledgerterms.DigestChecks{}
 	maps.Copy(logged, f.DigestChecks)
 	for _, e := range f.Ledger {
-		logged[e.DigestKey] = e.KeyCheck
+		logged[e.DigestKey] = ledgerterms.KeyCheckOf(e)
 	}
 	return logged
 }
 
 // holdsDigestKey reports whether the folder has the very key that the log names.
-func (j *job) holdsDigestKey(id uint16, logged manifest.KeyCheck) bool {
+func (j *job) holdsDigestKey(id uint16, logged ledgerterms.KeyCheck) bool {
 	return j.existing(secretFile(Operator, ledger.KeyFile(id))) != nil && (logged == 0 || logged == j.digestCheck(id))
 }
 

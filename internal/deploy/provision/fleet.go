@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -21,7 +22,7 @@ type InForce struct {
 	Earlier []*trustroot.Root
 	Ledger  []manifest.LedgerEpoch
 	// DigestChecks also has any digest key that the log is set to use, and has opened no epoch under yet.
-	DigestChecks manifest.DigestChecks
+	DigestChecks ledgerterms.DigestChecks
 	// Homes has the shards of each open epoch, by region.
 	Homes []homes.Home
 	// Serving are the seats that are live or draining, and Approved those in any pool's roster. Retired are out for good.
@@ -31,7 +32,7 @@ type InForce struct {
 // InForceAt returns what a view says.
 func InForceAt(s *view.Snapshot) (InForce, error) {
 	m, roots := s.Manifest(), s.Lineage()
-	f := InForce{Root: *s.Root(), Earlier: roots[:len(roots)-1], Ledger: m.Ledger, DigestChecks: m.DigestChecks()}
+	f := InForce{Root: *s.Root(), Earlier: roots[:len(roots)-1], Ledger: m.Ledger, DigestChecks: ledgerterms.ChecksIn(m)}
 	for _, e := range homes.Epochs(m) {
 		f.Homes = append(f.Homes, e.Homes...)
 	}

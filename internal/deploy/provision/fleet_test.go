@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/controller"
 	"larchmere.example/blindlot/internal/operator/ledger"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 )
@@ -69,7 +70,7 @@ func TestADigestKeyIsNotDestroyedWhileTheFleetUsesIt(t *testing.T) {
 		must(t, Advance(f, top, Operator, DigestKey, Introduce, withEpochsUnder(0, 1)))
 		must(t, Advance(f, top, Operator, DigestKey, Activate, withEpochsUnder(0)))
 		time.Sleep(30 * 24 * time.Hour)
-		another := fleetOf(InForce{Ledger: []manifest.LedgerEpoch{{DigestKey: 1, KeyCheck: 7}}})
+		another := fleetOf(InForce{Ledger: []manifest.LedgerEpoch{{DigestKey: 1, RawChecks: string(ledgerterms.DigestChecks{1: 7}.Marshal())}}})
 		for text, fleet := range map[string]Options{
 			"copy its replicas' folders": withEpochsUnder(0, 0), "wait until it has closed": withEpochsUnder(0, 1),
 			"no relay answers": fleetDown, "not the key that the fleet uses": another,
@@ -88,7 +89,7 @@ func TestADeskThatLostTheNewDigestKeyHasAWayOn(t *testing.T) {
 	secret, err := config.Secret(path)
 	must(t, err)
 	// The log is set to use the key, and has opened no epoch under it.
-	fleet := fleetOf(InForce{Ledger: []manifest.LedgerEpoch{{}}, DigestChecks: manifest.DigestChecks{1: ledger.KeyCheck(secret)}})
+	fleet := fleetOf(InForce{Ledger: []manifest.LedgerEpoch{{}}, DigestChecks: ledgerterms.DigestChecks{1: ledger.KeyCheck(secret)}})
 	activated := func(f Folder) controller.Policy {
 		must(t, Advance(f, top, Operator, DigestKey, Activate, fleet))
 		var log controller.Config

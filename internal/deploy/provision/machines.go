@@ -24,7 +24,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 func (j *job) machines() {
@@ -201,11 +201,11 @@ func (j *job) policy(trustRoot config.Path) controller.Policy {
 }
 
 // members lists the shards' replicas if any has five. Otherwise there is nothing to say, and every phone would fetch the list with each view.
-func (j *job) members(shards []uint16) manifest.ShardMembers {
+func (j *job) members(shards []uint16) ledgerterms.ShardMembers {
 	if !slices.ContainsFunc(shards, func(id uint16) bool { return len(j.topology.Replicas(id)) > 3 }) {
 		return nil
 	}
-	all := manifest.ShardMembers{}
+	all := ledgerterms.ShardMembers{}
 	for _, id := range shards {
 		all[id] = j.shard(id).Members()
 	}

@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/log"
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 // Config configures a log replica and the controller inside it.
@@ -28,11 +29,11 @@ type Policy struct {
 	Gateways []serve.Endpoint `json:"gateways"`
 	Issuers  []serve.Endpoint `json:"issuers"`
 	// Shards and DigestKey go into each ledger epoch that is opened from now on. DigestCheck is that key's check value.
-	Shards      []uint16          `json:"shards"`
-	DigestKey   uint16            `json:"digest_key"`
-	DigestCheck manifest.KeyCheck `json:"digest_check,omitempty"`
+	Shards      []uint16             `json:"shards"`
+	DigestKey   uint16               `json:"digest_key"`
+	DigestCheck ledgerterms.KeyCheck `json:"digest_check,omitempty"`
 	// Members has the replicas of those shards. It may be left out if each has three.
-	Members manifest.ShardMembers `json:"members,omitempty"`
+	Members ledgerterms.ShardMembers `json:"members,omitempty"`
 
 	// Regions is left out in a fleet that has none. The first pool's comes first.
 	Regions []Region `json:"regions,omitempty"`

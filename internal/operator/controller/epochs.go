@@ -8,6 +8,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 // dayOf returns the quota epoch of a time.
@@ -62,13 +63,13 @@ func without(all homes.List, shards []uint16) (rest homes.List) {
 
 // digestChecks gives the check value of each key that an open epoch names, and of any later key that a leader was set
 // to use, so that provisioning learns of that one before an epoch hangs on it. A value stands once m has an epoch under it.
-func (p Policy) digestChecks(m *manifest.Manifest, open []homes.Epoch) manifest.DigestChecks {
-	checks := m.DigestChecks()
-	bound := slices.ContainsFunc(m.Ledger, func(e manifest.LedgerEpoch) bool { return e.DigestKey == p.DigestKey && e.KeyCheck != 0 })
+func (p Policy) digestChecks(m *manifest.Manifest, open []homes.Epoch) ledgerterms.DigestChecks {
+	checks := ledgerterms.ChecksIn(m)
+	bound := slices.ContainsFunc(m.Ledger, func(e manifest.LedgerEpoch) bool { return e.DigestKey == p.DigestKey && ledgerterms.KeyCheckOf(e) != 0 })
 	if !bound && p.DigestCheck != 0 {
 		checks[p.DigestKey] = p.DigestCheck
 	}
-	maps.DeleteFunc(checks, func(id uint16, _ manifest.KeyCheck) bool {
+	maps.DeleteFunc(checks, func(id uint16, _ ledgerterms.KeyCheck) bool {
 		return !slices.ContainsFunc(open, func(e homes.Epoch) bool { return e.DigestKey <= id })
 	})
 	return checks

@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 const (
@@ -29,14 +30,14 @@ const (
 type ledgerReports struct {
 	mu sync.Mutex
 	// shards has what each gateway and issuer last said of its config, by name.
-	shards map[string]manifest.ShardMembers
+	shards map[string]ledgerterms.ShardMembers
 }
 
-func (r *ledgerReports) noteShards(spender string, known manifest.ShardMembers) {
+func (r *ledgerReports) noteShards(spender string, known ledgerterms.ShardMembers) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.shards == nil {
-		r.shards = map[string]manifest.ShardMembers{}
+		r.shards = map[string]ledgerterms.ShardMembers{}
 	}
 	r.shards[spender] = known
 }
@@ -95,7 +96,7 @@ func (c *controller) askSpender(ctx context.Context, via http.RoundTripper, spen
 	defer cancel()
 	client := &http.Client{Transport: via}
 	defer client.CloseIdleConnections()
-	var known manifest.ShardMembers
+	var known ledgerterms.ShardMembers
 	if serve.GetJSON(ctx, client, spender.URL(ledger.ShardsPath), &known) == nil {
 		c.ledger.noteShards(spender.Name, known)
 	}
@@ -125,23 +126,23 @@ func uses(open []homes.Epoch, shard uint16) bool {
 }
 
 // shardMembers gives the members of the shards that the open epochs name. What m says of a shard that it uses stands.
-func (p Policy) shardMembers(m *manifest.Manifest, open []homes.Epoch) manifest.ShardMembers {
-	all, before := manifest.ShardMembers{}, homes.Epochs(m)
+func (p Policy) shardMembers(m *manifest.Manifest, open []homes.Epoch) ledgerterms.ShardMembers {
+	all, before := ledgerterms.ShardMembers{}, homes.Epochs(m)
 	for shard, members := range p.Members {
 		// A shard that m uses without listing it has three replicas.
 		if !uses(before, shard) || len(members.Names) == 3 {
 			all[shard] = members
 		}
 	}
-	maps.Copy(all, m.ShardMembers())
-	maps.DeleteFunc(all, func(shard uint16, _ manifest.Members) bool { return !uses(open, shard) })
+	maps.Copy(all, ledgerterms.MembersIn(m))
+	maps.DeleteFunc(all, func(shard uint16, _ ledgerterms.Members) bool { return !uses(open, shard) })
 	return all
 }
 
 // maxShards leaves a manifest's list room for the shards of all six open epochs, even if no two share one.
 const maxShards = 255 / 6
 
-func validateMembers(all manifest.ShardMembers) error {
+func validateMembers(all ledgerterms.ShardMembers) error {
 	if len(all) > maxShards {
 		return fmt.Errorf(`key "controller.members" lists over %d shards`, maxShards)
 	}

@@ -10,18 +10,19 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 func TestANewShardGetsEpochsOnlyOnceEverySpenderKnowsItsMembers(t *testing.T) {
-	five := manifest.ShardMembers{1: {Quorum: 3, Names: []string{"a", "b", "c", "d", "e"}}}
-	other := manifest.ShardMembers{1: {Quorum: 2, Names: []string{"a", "b", "c"}}}
+	five := ledgerterms.ShardMembers{1: {Quorum: 3, Names: []string{"a", "b", "c", "d", "e"}}}
+	other := ledgerterms.ShardMembers{1: {Quorum: 2, Names: []string{"a", "b", "c"}}}
 	onCalendar(t, func(c *calendar) {
-		wantNext := func(shard uint16, members manifest.Members) {
+		wantNext := func(shard uint16, members ledgerterms.Members) {
 			c.t.Helper()
 			c.pass(24 * time.Hour)
 			next, _ := c.m.LedgerEpoch(manifest.Tokens, c.m.Token.Epoch)
 			for _, e := range []manifest.LedgerEpoch{next, c.m.Ledger[len(c.m.Ledger)-1]} {
-				if !slices.Equal(e.Shards, []uint16{shard}) || !amend.SameMembers(e.Members[1], members) {
+				if !slices.Equal(e.Shards, []uint16{shard}) || !amend.SameMembers(ledgerterms.MembersOf(e)[1], members) {
 					c.t.Fatalf("got %+v, want shard %d and %v", e, shard, members)
 				}
 			}
@@ -30,9 +31,9 @@ func TestANewShardGetsEpochsOnlyOnceEverySpenderKnowsItsMembers(t *testing.T) {
 		p.Gateways, p.Issuers = []serve.Endpoint{{Name: "gateway"}}, []serve.Endpoint{{Name: "issuer"}}
 		p.Shards, p.Members = []uint16{1}, five
 		c.l.ledger.noteShards("gateway", five)
-		wantNext(0, manifest.Members{})
+		wantNext(0, ledgerterms.Members{})
 		c.l.ledger.noteShards("issuer", other)
-		wantNext(0, manifest.Members{})
+		wantNext(0, ledgerterms.Members{})
 		c.l.ledger.noteShards("issuer", five)
 		wantNext(1, five[1])
 
@@ -45,7 +46,7 @@ func TestANewShardGetsEpochsOnlyOnceEverySpenderKnowsItsMembers(t *testing.T) {
 }
 
 func TestAConfigFromBeforeAShardOfThreeWasRemovedGivesItNoEpoch(t *testing.T) {
-	three := manifest.Members{Quorum: 2, Names: []string{"a", "b", "c"}}
+	three := ledgerterms.Members{Quorum: 2, Names: []string{"a", "b", "c"}}
 	onCalendar(t, func(c *calendar) {
 		afterADay := func(used bool) {
 			c.t.Helper()
@@ -56,9 +57,9 @@ func TestAConfigFromBeforeAShardOfThreeWasRemovedGivesItNoEpoch(t *testing.T) {
 		p := &c.l.cfg.Controller
 		p.Shards, p.Gateways = []uint16{1}, []serve.Endpoint{{Name: "gateway"}}
 		afterADay(false)
-		c.l.ledger.noteShards("gateway", manifest.ShardMembers{0: three})
+		c.l.ledger.noteShards("gateway", ledgerterms.ShardMembers{0: three})
 		afterADay(false)
-		c.l.ledger.noteShards("gateway", manifest.ShardMembers{0: three, 1: three})
+		c.l.ledger.noteShards("gateway", ledgerterms.ShardMembers{0: three, 1: three})
 		afterADay(true)
 	})
 }
@@ -66,7 +67,7 @@ func TestAConfigFromBeforeAShardOfThreeWasRemovedGivesItNoEpoch(t *testing.T) {
 func TestASpenderThatKnewEveryShardIsAskedAgain(t *testing.T) {
 	c := new(controller)
 	c.cfg.Controller = Policy{Shards: []uint16{0}, Gateways: []serve.Endpoint{{Name: "gateway"}}, Issuers: []serve.Endpoint{{Name: "issuer"}}}
-	c.ledger.noteShards("gateway", manifest.ShardMembers{0: {Quorum: 2, Names: []string{"a", "b", "c"}}})
+	c.ledger.noteShards("gateway", ledgerterms.ShardMembers{0: {Quorum: 2, Names: []string{"a", "b", "c"}}})
 	asked := map[mtls.Role]int{}
 	for round := range 2 * askAllEvery {
 		for role, spenders := range c.spendersToAsk(round) {

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -63,7 +64,7 @@ func (l *leader) hearReplica(m *manifest.Manifest, name string, report founding.
 	if !report.Valid() {
 		return founding.Answer{}, problem.New(problem.Malformed, "no replica can be as this report says")
 	}
-	members, listed := m.ShardMembers()[report.Shard]
+	members, listed := ledgerterms.MembersIn(m)[report.Shard]
 	if !listed {
 		members, listed = l.policy().Members[report.Shard]
 	}

@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/server/serve"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -300,7 +301,7 @@ func TestPhonesFollowEveryKeyWhateverBreaks(t *testing.T) {
 
 func TestAReplicaSpeaksForOnePlace(t *testing.T) {
 	withShards(t, 1, func(s ledgerStory) {
-		s.l.cfg.Controller.Members = manifest.ShardMembers{1: {Quorum: 2, Names: []string{"a", "b", "c"}}}
+		s.l.cfg.Controller.Members = ledgerterms.ShardMembers{1: {Quorum: 2, Names: []string{"a", "b", "c"}}}
 		for name, r := range map[string]founding.Report{
 			"0-0": {Place: 1, Places: 3}, "five": {Places: 5}, "a": {Shard: 1, Place: 1, Places: 3},
 		} {

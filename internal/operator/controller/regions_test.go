@@ -20,6 +20,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -123,7 +124,7 @@ func TestARegionOpensOnlyWithANewEpochThatEveryServerKnowsOf(t *testing.T) {
 			}
 		}
 		confirm := func(server string, shard uint16) {
-			c.l.ledger.noteShards(server, manifest.ShardMembers{shard: {Names: []string{"a", "b", "c"}}})
+			c.l.ledger.noteShards(server, ledgerterms.ShardMembers{shard: {Names: []string{"a", "b", "c"}}})
 		}
 		old := *p
 		p.Shards, p.Gateways = []uint16{0, 1}, []serve.Endpoint{{Name: "gateway-eu", Zone: "a"}, {Name: "gateway-us", Zone: "b"}}

@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
@@ -46,7 +47,7 @@ func TestTheNextDigestKeyIsLoggedBeforeAnEpochHangsOnIt(t *testing.T) {
 	m, now := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 1}}, time.Unix(1_800_000_000, 0)
 	for _, step := range []struct {
 		leader Policy
-		want   manifest.KeyCheck
+		want   ledgerterms.KeyCheck
 	}{
 		{Policy{DigestCheck: 70}, 0},
 		{Policy{DigestKey: 1, DigestCheck: 71}, 71},
@@ -54,7 +55,7 @@ func TestTheNextDigestKeyIsLoggedBeforeAnEpochHangsOnIt(t *testing.T) {
 		{Policy{DigestKey: 1, DigestCheck: 99}, 99},
 	} {
 		step.leader.openEpochs(m, now, nil)
-		if checks := m.DigestChecks(); checks[0] != 70 || checks[1] != step.want {
+		if checks := ledgerterms.ChecksIn(m); checks[0] != 70 || checks[1] != step.want {
 			t.Fatalf("under %+v the manifest has %v", step.leader, checks)
 		}
 	}
@@ -65,7 +66,7 @@ func TestEpochsStayBoundToOneDigestKeyWhicheverConfigLeads(t *testing.T) {
 	for _, day := range []struct {
 		leader    Policy
 		wantKey   uint16
-		wantCheck manifest.KeyCheck
+		wantCheck ledgerterms.KeyCheck
 	}{
 		{Policy{}, 0, 0}, // provisioned by an earlier release
 		{Policy{DigestCheck: 70}, 0, 70},
@@ -84,13 +85,13 @@ func TestEpochsStayBoundToOneDigestKeyWhicheverConfigLeads(t *testing.T) {
 			t.Fatal(err)
 		}
 		next, _ := m.LedgerEpoch(manifest.Tokens, m.Token.Epoch)
-		if next.DigestKey != day.wantKey || next.KeyCheck != day.wantCheck {
+		if next.DigestKey != day.wantKey || ledgerterms.KeyCheckOf(next) != day.wantCheck {
 			t.Fatalf("under %+v the new epoch is %+v", day.leader, next)
 		}
 		m.Token.Epoch++
 		now = now.Add(24 * time.Hour)
 	}
-	if checks := m.DigestChecks(); len(checks) != 1 {
+	if checks := ledgerterms.ChecksIn(m); len(checks) != 1 {
 		t.Errorf("the old key's epochs have closed, and the manifest has %v", checks)
 	}
 }

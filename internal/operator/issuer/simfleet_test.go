@@ -21,7 +21,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/ledgertest"
 	"larchmere.example/blindlot/internal/testkit/mtlstest"
 	"larchmere.example/blindlot/internal/testkit/simnet"
-	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 // A simFleet is real issuers and one real shard of the ledger, with their TLS links and disks, on a simulated network and clock.
@@ -54,7 +54,7 @@ func newSimFleet(t *testing.T, seed uint64, issuers, replicas int) *simFleet {
 	f.issuers, f.replicas = f.servers("issuer", issuers), f.servers("ledger", replicas)
 	f.ledgers = ledger.ClientConfig{DigestKeys: []ledger.DigestKey{{File: config.Path(key)}}, Shards: []ledger.Shard{{Replicas: endpoints(f.replicas)}}}
 	for i := range f.seen.Ledger {
-		f.seen.Ledger[i].Shards, f.seen.Ledger[i].Members = []uint16{0}, manifest.ShardMembers{0: f.ledgers.Shards[0].Members()}
+		f.seen.Ledger[i].Shards, f.seen.Ledger[i].RawMembers = []uint16{0}, string(ledgerterms.ShardMembers{0: f.ledgers.Shards[0].Members()}.Marshal())
 	}
 	log := ledgertest.NewLog(f.seen)
 	for _, s := range f.replicas {

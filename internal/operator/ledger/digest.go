@@ -9,6 +9,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 var order = binary.BigEndian
@@ -33,8 +34,8 @@ func newDigestKey(secret [32]byte) *digestKey {
 }
 
 // KeyCheck returns the check value of a digest key, as the manifest gives it.
-func KeyCheck(secret [32]byte) manifest.KeyCheck {
-	return manifest.KeyCheck(newDigestKey(secret).check)
+func KeyCheck(secret [32]byte) ledgerterms.KeyCheck {
+	return ledgerterms.KeyCheck(newDigestKey(secret).check)
 }
 
 func (k *digestKey) sum(purpose string, data [32]byte) (first, second uint64) {

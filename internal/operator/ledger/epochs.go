@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
 
@@ -57,7 +58,7 @@ func (s *server) obey(r *core.Replica, m *manifest.Manifest) {
 	if m == nil {
 		return
 	}
-	for id, check := range m.DigestChecks() {
+	for id, check := range ledgerterms.ChecksIn(m) {
 		r.FollowKey(id, uint64(check))
 	}
 	floors, open := epochsOf(m, s.cfg.Shard.ID)

@@ -14,13 +14,14 @@ import (
 	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
 // startFive returns a rig whose one shard has five replicas, and the epoch in use.
 func startFive(t *testing.T) (*rig, manifest.LedgerEpoch) {
 	m := listing(first, second)
-	amend.SetShardMembers(m, manifest.ShardMembers{0: {Quorum: 3, Names: strings.Fields("ledger-0-0 ledger-0-1 ledger-0-2 ledger-0-3 ledger-0-4")}})
+	amend.SetShardMembers(m, ledgerterms.ShardMembers{0: {Quorum: 3, Names: strings.Fields("ledger-0-0 ledger-0-1 ledger-0-2 ledger-0-3 ledger-0-4")}})
 	r := &rig{T: t, party: mtlstest.New(t), log: ledgertest.NewLog(m)}
 	r.Cluster = ledgertest.StartSized(t, r.party, r.log, 5)
 	r.gateway, r.replicas = r.connect(mtls.Gateway, r.Client), r.Shards[0]
@@ -67,9 +68,9 @@ func TestNobodySpendsOnOtherMembersThanTheLogs(t *testing.T) {
 		}
 
 		strangers := listing(epoch(3, 0))
-		amend.SetShardMembers(strangers, manifest.ShardMembers{0: {Quorum: 3, Names: strings.Fields("v w x y z")}})
+		amend.SetShardMembers(strangers, ledgerterms.ShardMembers{0: {Quorum: 3, Names: strings.Fields("v w x y z")}})
 		r.log.Publish(strangers)
-		r.awaitUnready(r.replicas[0], "the log gives shard 0 to v, w, x, y, z, and this server's config gives it to "+strings.Join(e.Members[0].Names, ", "))
+		r.awaitUnready(r.replicas[0], "the log gives shard 0 to v, w, x, y, z, and this server's config gives it to "+strings.Join(ledgerterms.MembersOf(e)[0].Names, ", "))
 		e.Number = 3
 		r.refuses(r.gateway, e, problem.LedgerUnavailable, newToken())
 	})

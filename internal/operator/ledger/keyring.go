@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 // rereadEvery is how often a server reads its digest keys' files.
@@ -46,7 +47,7 @@ func (keys digestKeys) of(e manifest.LedgerEpoch) (*digestKey, error) {
 	switch {
 	case key == nil:
 		return nil, fmt.Errorf("this server lacks digest key %d, which %s epoch %d uses", e.DigestKey, e.Kind, e.Number)
-	case !amend.Admits(e, manifest.KeyCheck(key.check)):
+	case !amend.Admits(e, ledgerterms.KeyCheck(key.check)):
 		return nil, fmt.Errorf("this server's digest key %d is not the one that the log names for %s epoch %d", e.DigestKey, e.Kind, e.Number)
 	}
 	return key, nil
@@ -119,7 +120,7 @@ func (k *keyring) reread(open []manifest.LedgerEpoch, adopt func(keyChecks) erro
 // They lie beside the listed ones, since copying a folder deletes nothing.
 func withUnlisted(files []DigestKey, open []manifest.LedgerEpoch) []DigestKey {
 	for _, e := range open {
-		if e.KeyCheck != 0 && len(files) > 0 && !slices.ContainsFunc(files, func(f DigestKey) bool { return f.ID == e.DigestKey }) {
+		if ledgerterms.KeyCheckOf(e) != 0 && len(files) > 0 && !slices.ContainsFunc(files, func(f DigestKey) bool { return f.ID == e.DigestKey }) {
 			path := filepath.Join(filepath.Dir(string(files[0].File)), KeyFile(e.DigestKey))
 			files = append(slices.Clip(files), DigestKey{ID: e.DigestKey, File: config.Path(path)})
 		}

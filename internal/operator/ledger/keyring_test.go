@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/simhost"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
 
@@ -36,7 +37,7 @@ func (r *rig) openUnderRightKey(shards ...uint16) manifest.LedgerEpoch {
 	e := epoch(3, shards...)
 	e.DigestKey = 1
 	m := listing(first, e)
-	amend.SetDigestChecks(m, manifest.DigestChecks{1: ledger.KeyCheck(rightKey)})
+	amend.SetDigestChecks(m, ledgerterms.DigestChecks{1: ledger.KeyCheck(rightKey)})
 	r.log.Publish(m)
 	return m.Ledger[1]
 }

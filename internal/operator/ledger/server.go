@@ -18,7 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/server/mirror"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/server/serve"
-	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 const (
@@ -174,7 +174,9 @@ func (s *server) handler() http.Handler {
 	mux.Handle("POST "+peerPath, mtls.Allow(exchange(core.MaxRequestSize, s.servePeer), mtls.Ledger))
 	mux.Handle("POST "+stopPath, mtls.Allow(exchange(runIDSize, s.serveStop), mtls.Ledger))
 	mux.Handle("GET "+StatusPath, mtls.Allow(http.HandlerFunc(s.serveStatus), mtls.Operator))
-	serveShards(mux, func() manifest.ShardMembers { return manifest.ShardMembers{s.cfg.Shard.ID: s.cfg.Shard.Members()} })
+	serveShards(mux, func() ledgerterms.ShardMembers {
+		return ledgerterms.ShardMembers{s.cfg.Shard.ID: s.cfg.Shard.Members()}
+	})
 	mux.Handle("GET "+removedPath, mtls.Allow(http.HandlerFunc(s.serveRemoved), mtls.Operator))
 	mux.Handle("GET "+machinesPath, mtls.Allow(http.HandlerFunc(s.serveMachines), mtls.Operator))
 	return mux

@@ -10,12 +10,14 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/server/link"
-	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 // A shard is a client's view of one shard's replicas.
 type shard struct {
-	members manifest.Members
+	members ledgerterms.Members
+	// agreed is the last epoch's RawMembers that gave the shard those members, so that a spend need not parse them.
+	agreed  atomic.Pointer[string]
 	shape   core.Shape
 	remotes []*remote
 	// quorum says that the replicas that vote can accept a spend. Bit n of accepting says that those of replicaSet n can.

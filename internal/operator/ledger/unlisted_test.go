@@ -8,6 +8,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 )
 
 func TestAKeyInUseIsFoundThoughTheConfigLeavesItOut(t *testing.T) {
@@ -17,12 +18,12 @@ func TestAKeyInUseIsFoundThoughTheConfigLeavesItOut(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for check, want := range map[manifest.KeyCheck]bool{KeyCheck([32]byte{}): true, 7: false, 0: false} {
+	for check, want := range map[ledgerterms.KeyCheck]bool{KeyCheck([32]byte{}): true, 7: false, 0: false} {
 		ring, err := openKeyring([]DigestKey{{File: config.Path(filepath.Join(dir, KeyFile(0)))}})
 		if err != nil {
 			t.Fatal(err)
 		}
-		open := []manifest.LedgerEpoch{{DigestKey: 1, KeyCheck: check}}
+		open := []manifest.LedgerEpoch{{DigestKey: 1, RawChecks: string(ledgerterms.DigestChecks{1: check}.Marshal())}}
 		if err := ring.reread(open, func(keyChecks) error { return nil }); err != nil {
 			t.Fatal(err)
 		}

@@ -19,6 +19,9 @@ const (
 	ExtensionStandIn ExtensionType = 41
 )
 
+// These hold the check values of the ledger's digest keys, and the members of its shards.
+const ExtensionDigestChecks, ExtensionMembers ExtensionType = 17, 19
+
 // ExtensionChips holds the Merkle root of each enrolment in force. Package enrolments writes it.
 const ExtensionChips ExtensionType = 37
 
@@ -80,7 +83,7 @@ func (m *Manifest) readExtension(t ExtensionType, value cryptobyte.String) bool 
 // Extension returns the value of an extension that has no field of its own, or nil.
 func (m *Manifest) Extension(t ExtensionType) []byte { return m.Extensions[t] }
 
-// SetExtension sets what Extension returns. A nil value removes the extension. Each listed epoch's KeyCheck and Members follow theirs.
+// SetExtension sets what Extension returns. A nil value removes the extension. Each listed epoch's RawChecks and RawMembers follow theirs.
 func (m *Manifest) SetExtension(t ExtensionType, value []byte) {
 	if t == ExtensionDigestChecks || t == ExtensionMembers {
 		defer m.bindEpochs()

@@ -106,10 +106,8 @@ type LedgerEpoch struct {
 	Number    uint32
 	Shards    []uint16
 	DigestKey uint16
-	// KeyCheck is that key's entry in the manifest's DigestChecks, or zero. Only amend.SetDigestChecks changes it.
-	KeyCheck KeyCheck
-	// Members is the manifest's ShardMembers. Only amend.SetShardMembers changes it.
-	Members ShardMembers
+	// RawChecks and RawMembers are the manifest's ExtensionDigestChecks and ExtensionMembers, which bind the epoch. Package ledgerterms reads them.
+	RawChecks, RawMembers string
 }
 
 // LedgerEpoch finds an open epoch.
@@ -120,6 +118,13 @@ func (m *Manifest) LedgerEpoch(kind LedgerKind, number uint32) (LedgerEpoch, boo
 		}
 	}
 	return LedgerEpoch{}, false
+}
+
+func (m *Manifest) bindEpochs() {
+	checks, members := string(m.Extension(ExtensionDigestChecks)), string(m.Extension(ExtensionMembers))
+	for i := range m.Ledger {
+		m.Ledger[i].RawChecks, m.Ledger[i].RawMembers = checks, members
+	}
 }
 
 // RootVersion returns the version of the trust root in force.

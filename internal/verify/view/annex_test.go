@@ -11,6 +11,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -49,11 +50,11 @@ func ninePools() *viewtest.Fleet {
 // giveShards opens all six epochs, with five shards of five replicas in each region.
 func giveShards(m *manifest.Manifest, regions []string) {
 	var all homes.List
-	members := manifest.ShardMembers{}
+	members := ledgerterms.ShardMembers{}
 	for _, region := range regions {
 		home := homes.Home{Tag: pool.TagOf(region, regions[0])}
 		for range 5 {
-			shard, replicas := uint16(len(members)), manifest.Members{Quorum: 3}
+			shard, replicas := uint16(len(members)), ledgerterms.Members{Quorum: 3}
 			for _, letter := range "abcde" {
 				replicas.Names = append(replicas.Names, fmt.Sprintf("ledger-%d%c", shard, letter))
 			}

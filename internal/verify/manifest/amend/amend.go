@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
@@ -35,33 +36,14 @@ func SetKeyPlan(m *manifest.Manifest, plan manifest.KeyPlan) {
 	m.SetExtension(manifest.ExtensionKeyPlan, b.BytesOrPanic())
 }
 
-// SetDigestChecks replaces the manifest's check values, and with them each listed epoch's KeyCheck.
-func SetDigestChecks(m *manifest.Manifest, checks manifest.DigestChecks) {
-	var value []byte
-	if len(checks) > 0 {
-		b := cryptobyte.NewBuilder(nil)
-		codec.AddList(b, slices.Sorted(maps.Keys(checks)), func(b *cryptobyte.Builder, id uint16) {
-			b.AddUint16(id)
-			b.AddUint64(uint64(checks[id]))
-		})
-		value = b.BytesOrPanic()
-	}
-	m.SetExtension(manifest.ExtensionDigestChecks, value)
+// SetDigestChecks replaces the manifest's check values, and with them each listed epoch's.
+func SetDigestChecks(m *manifest.Manifest, checks ledgerterms.DigestChecks) {
+	m.SetExtension(manifest.ExtensionDigestChecks, checks.Marshal())
 }
 
-// SetShardMembers replaces the members that the manifest lists, and with them each listed epoch's Members.
-func SetShardMembers(m *manifest.Manifest, all manifest.ShardMembers) {
-	var value []byte
-	if len(all) > 0 {
-		b := cryptobyte.NewBuilder(nil)
-		codec.AddList(b, slices.Sorted(maps.Keys(all)), func(b *cryptobyte.Builder, shard uint16) {
-			b.AddUint16(shard)
-			b.AddBytes([]byte{all[shard].Region, all[shard].Quorum})
-			codec.AddList(b, all[shard].Names, codec.AddText)
-		})
-		value = b.BytesOrPanic()
-	}
-	m.SetExtension(manifest.ExtensionMembers, value)
+// SetShardMembers replaces the members that the manifest lists, and with them each listed epoch's.
+func SetShardMembers(m *manifest.Manifest, all ledgerterms.ShardMembers) {
+	m.SetExtension(manifest.ExtensionMembers, all.Marshal())
 }
 
 // SetRestarting sets the seats for which m.Restarting is true.
