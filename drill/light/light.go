@@ -184,7 +184,7 @@ func (p *Phone) Ask(ctx context.Context, q client.Question, deliver func([]byte)
 		}
 		r.done = func(cause error) { done(r.end(cause)) }
 		asked := describe(q)
-		asked.Encapsulate = r.encapsulate
+		asked.Request.Encapsulate = r.encapsulate
 		r.call, claim = p.device.Ask(p.now(), r, spec, asked, nil)
 		return claim
 	})

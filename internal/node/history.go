@@ -9,7 +9,6 @@ import (
 
 	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
-	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
@@ -69,7 +68,7 @@ func (s *histories) keep(content []byte, chat envelope.Secret) (envelope.Secret,
 	if len(content) > s.limit {
 		return envelope.Secret{}, false
 	}
-	key, sealed := layout.SealHistory(content)
+	key, sealed := envelope.SealHistory(content)
 	h := &history{handle: historyHandle(key, chat), sealed: sealed}
 	s.mu.Lock()
 	defer s.mu.Unlock()

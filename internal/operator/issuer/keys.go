@@ -9,6 +9,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 // A job is the blinded messages of one request that one key is to sign.
@@ -22,7 +23,7 @@ type job struct {
 
 // jobsFor finds the key of each run of a request. It stops at the first key that it cannot
 // sign under, and fails if that leaves nothing to sign.
-func (s *server) jobsFor(m *manifest.Manifest, runs []token.Run) (jobs []job, err error) {
+func (s *server) jobsFor(m *manifest.Manifest, runs []issuing.Run) (jobs []job, err error) {
 	listed, coming := keys.Token.Listed(m), m.KeyPlan().Coming
 	for _, run := range runs {
 		var key *signer.Key

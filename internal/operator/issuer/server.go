@@ -312,7 +312,7 @@ func (s *server) signGranted(ctx context.Context, jobs []job, granted []int) (si
 
 // resolve finds a request's keys and its ledger epochs. A phone may have seen a manifest before this issuer has.
 // So an unknown key is worth one look at the log, and so is a request that begins with the next key, which may be in use by now.
-func (s *server) resolve(ctx context.Context, runs []token.Run) (order, error) {
+func (s *server) resolve(ctx context.Context, runs []issuing.Run) (order, error) {
 	o, err := s.resolveNow(runs)
 	if err == nil && len(o.jobs) == len(runs) && o.jobs[0].ahead != 1 {
 		return o, nil
@@ -326,7 +326,7 @@ func (s *server) resolve(ctx context.Context, runs []token.Run) (order, error) {
 	return o, err
 }
 
-func (s *server) resolveNow(runs []token.Run) (o order, err error) {
+func (s *server) resolveNow(runs []issuing.Run) (o order, err error) {
 	m, err := s.manifest()
 	if err != nil {
 		return o, err

@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/testkit/world"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/issuing"
 )
 
 var (
@@ -44,7 +45,7 @@ func (f *simFleet) ask(a *simAccount, issuer *simServer, n int) error {
 	quota := a.quota
 	a.largest = max(a.largest, quota)
 	a.mu.Unlock()
-	o := must(s.resolveNow([]token.Run{{Key: publicKey(2).ID().Truncated(), Blinded: make([]token.Block, n)}}))
+	o := must(s.resolveNow([]issuing.Run{{Key: publicKey(2).ID().Truncated(), Blinded: make([]token.Block, n)}}))
 	for i := range n {
 		o.jobs[0].blinded[i][1] = 1
 	}

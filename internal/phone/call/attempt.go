@@ -180,13 +180,7 @@ func (c *Call) sealEnvelope(at time.Time, action question.Seal) {
 	}))
 }
 
-func (c *Call) newSecret() {
-	if e := c.question.Encapsulate; e != nil {
-		c.seat.sealed = &secret{Question: seal.NewQuestionWith(c.seat.number(), e)}
-	} else {
-		c.seat.sealed = &secret{Question: seal.NewQuestion(c.seat.number())}
-	}
-}
+func (c *Call) newSecret() { c.seat.sealed = &secret{Question: seal.NewQuestion(c.seat.number())} }
 
 // makePart seals the stretch of the body that travels apart, once for each seat.
 func (c *Call) makePart() *seal.Part {

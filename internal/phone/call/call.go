@@ -76,8 +76,6 @@ type Question struct {
 	Named  bool
 	Recall *Recall
 	Trace  *Trace // is filled in, unless it is nil
-	// Encapsulate is for a load generator, and otherwise nil. See seal.NewQuestionWith.
-	Encapsulate seal.Encapsulator
 }
 
 // A phase says what a call's driver is doing.

@@ -161,7 +161,7 @@ func (c *Call) VisitError(err error) error {
 
 // TokenFault judges an error of the refiller's.
 func TokenFault(err error) question.Fault {
-	_, ofAccountToken := errors.AsType[*wallet.AccountError](err)
+	ofAccountToken := errors.Is(err, wallet.ErrAccountToken)
 	_, ofStorage := errors.AsType[*device.StorageError](err)
 	overload, overloaded := errors.AsType[overloadError](err)
 	public, isPublic := errors.AsType[*Error](err)

@@ -61,7 +61,7 @@ func (b *gatedBody) Read(p []byte) (int, error) {
 	}
 	n, err := b.rest.Read(p)
 	if b.Need == question.Part && n > 0 {
-		b.meter.out.add(n)
+		b.meter.took()
 	}
 	return n, err
 }
@@ -151,7 +151,7 @@ func (x *fetch) roundTrip(ctx context.Context, url string, header http.Header, b
 		Sent:       placed,
 		Heartbeat:  heartbeat,
 		Dialed:     x.dialed,
-		Arrived:    x.meter.in.add,
+		Arrived:    x.meter.came,
 	}))
 	if err != nil {
 		return nil, err
@@ -193,7 +193,7 @@ func (x *fetch) getWhole(ctx context.Context, url string, header http.Header, bo
 		return pathFailure(errors.New("the issuer's reply is not of the type that was asked for"))
 	}
 	content := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), int64(limit))+bytes.MinRead))
-	if _, err := content.ReadFrom(io.TeeReader(io.LimitReader(resp.Body, int64(limit)+1), &x.meter.in)); err != nil {
+	if _, err := content.ReadFrom(io.TeeReader(io.LimitReader(resp.Body, int64(limit)+1), x.meter)); err != nil {
 		return x.broken(err)
 	}
 	if content.Len() > limit {
@@ -248,10 +248,10 @@ func (x *fetch) readReply(body io.Reader, reply *call.Reply) call.Result {
 		chunks, result := reply.Read(buf[:n], err == io.EOF) // Only a bare io.EOF is a clean end.
 		switch {
 		case len(chunks) > 0:
-			x.meter.in.reset()
+			x.meter.chunked()
 			x.pass(chunks)
 		case n > 0:
-			x.meter.in.add(n)
+			x.meter.came(n)
 			x.heard()
 		}
 		switch {

@@ -7,45 +7,30 @@ import (
 
 // A meter is a request's call.Meter.
 type meter struct {
-	in  flow // the reply's bytes since its last chunk
-	out flow // those of a part that the transport has taken
+	mu             sync.Mutex
+	bytes          int // of the reply, since its last chunk
+	arrived, taken time.Time
 }
 
 // Read implements call.Meter.
 func (m *meter) Read() (bytes int, arrived, taken time.Time) {
-	bytes, arrived = m.in.read()
-	_, taken = m.out.read()
-	return bytes, arrived, taken
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.bytes, m.arrived, m.taken
 }
 
-// A flow counts bytes, and notes when it last had some.
-type flow struct {
-	mu    sync.Mutex
-	bytes int
-	last  time.Time
+func (m *meter) note(change func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change()
 }
 
-func (f *flow) add(bytes int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.bytes += bytes
-	f.last = time.Now()
-}
+func (m *meter) came(n int) { m.note(func() { m.bytes, m.arrived = m.bytes+n, time.Now() }) }
+func (m *meter) chunked()   { m.note(func() { m.bytes = 0 }) }
+func (m *meter) took()      { m.note(func() { m.taken = time.Now() }) }
 
-// Write counts p.
-func (f *flow) Write(p []byte) (int, error) {
-	f.add(len(p))
+// Write counts p as bytes that came.
+func (m *meter) Write(p []byte) (int, error) {
+	m.came(len(p))
 	return len(p), nil
-}
-
-func (f *flow) reset() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.bytes = 0
-}
-
-func (f *flow) read() (bytes int, last time.Time) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.bytes, f.last
 }

@@ -55,9 +55,6 @@ func changeEvidence(ctx context.Context, s Storage, change func(pieces [][]byte)
 		if bytes.Equal(record, old) {
 			return nil
 		}
-		if err := s.Save(EvidenceRecord, record); err != nil {
-			return &StorageError{err}
-		}
-		return nil
+		return storageError(s.Save(EvidenceRecord, record))
 	})
 }

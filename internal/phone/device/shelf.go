@@ -57,8 +57,5 @@ func withShelf(s Storage, st *State, question *draw.Content, change func(*State)
 			failure = s.Save(pageRecord(page), marshalPage(ties))
 		}
 	}
-	if failure != nil {
-		return &StorageError{failure}
-	}
-	return nil
+	return storageError(failure)
 }

@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -153,10 +154,7 @@ func locked(ctx context.Context, s Storage, work func() error) error {
 			return
 		}
 		err := work()
-		if unlockErr := s.Unlock(); unlockErr != nil && err == nil {
-			err = &StorageError{unlockErr}
-		}
-		done <- err
+		done <- cmp.Or(err, storageError(s.Unlock()))
 	}()
 	select {
 	case err := <-done:
@@ -202,9 +200,7 @@ func update(s Storage, question *draw.Content, change func(*State) error) error 
 		_ = stamp(s, st)
 	}
 	if fresh {
-		if err := s.Save(installedRecord, []byte{1}); err != nil {
-			return &StorageError{err}
-		}
+		return storageError(s.Save(installedRecord, []byte{1}))
 	}
 	return nil
 }
@@ -236,6 +232,14 @@ func start(s Storage, damaged bool) (*State, error) {
 
 // A StorageError is a failure of the Storage itself, or the end of the caller's context while it waited for it.
 type StorageError struct{ Err error }
+
+// storageError returns the StorageError for err, or nil for none.
+func storageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &StorageError{err}
+}
 
 func (e *StorageError) Error() string { return fmt.Sprintf("device storage: %v", e.Err) }
 func (e *StorageError) Unwrap() error { return e.Err }

@@ -4,7 +4,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"io"
 )
 
 // SenderSlots is the number of ties among which a pool's senders are spread. Senders that share a slot share its seat.
@@ -28,12 +27,7 @@ const (
 	ofSlot                 // the number of a sender's slot
 )
 
-func hashOf(kind byte, text string) hash {
-	h := sha256.New()
-	h.Write([]byte{kind})
-	_, _ = io.WriteString(h, text) // A hash never fails.
-	return hash(h.Sum(nil))
-}
+func hashOf(kind byte, text string) hash { return sha256.Sum256(append([]byte{kind}, text...)) }
 
 // Content is what the rules need to know of a question. It is made outside the lock, since a question may be large.
 type Content struct {

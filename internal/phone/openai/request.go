@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -42,21 +43,12 @@ type request struct {
 
 	TopLogprobs int `json:"top_logprobs"`
 
-	// These ask for extras that no node gives, or say how OpenAI should run the request, and change nothing in the answer.
-	AccessPrograms    jsontext.Value `json:"access_programs"`
-	BackgroundOptions jsontext.Value `json:"background_options"`
-	Image             jsontext.Value `json:"image"`
-	StorageRouting    jsontext.Value `json:"storage_routing"`
-	Include           jsontext.Value `json:"include"`
-	StreamOptions     jsontext.Value `json:"stream_options"`
-	MaxToolCalls      jsontext.Value `json:"max_tool_calls"`
-
-	// These let a server shorten a long history. No node does, so it rejects one that does not fit.
-	ContextManagement jsontext.Value `json:"context_management"`
-	Truncation        jsontext.Value `json:"truncation"`
-
 	Other jsontext.Value `json:",embed"`
 }
+
+// ignored fields ask for extras that no node gives, or say how OpenAI should run the request, and change nothing in the answer.
+// The last two let a server shorten a long history. No node does, so it rejects one that does not fit.
+var ignored = strings.Fields("access_programs background_options image storage_routing include stream_options max_tool_calls context_management truncation")
 
 type tool struct {
 	chat.Function
@@ -177,7 +169,7 @@ func (r *request) chat(earlier *Memory, sender string) (*chat.Request, error) {
 	if r.TopLogprobs != 0 {
 		return nil, errors.New(`"top_logprobs" is not supported in the Responses API: ask for a chat completion`)
 	}
-	if err := errors.Join(chat.RefuseUnknown(r.Other), chat.RefuseUnknown(r.Text.Other)); err != nil {
+	if err := errors.Join(chat.RefuseUnknown(r.Other, ignored...), chat.RefuseUnknown(r.Text.Other)); err != nil {
 		return nil, err
 	}
 	c := &chat.Request{

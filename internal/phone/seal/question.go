@@ -52,8 +52,6 @@ type Question struct {
 	counter uint32 // of the newest message
 	offset  uint32 // the number of chunks taken
 	nonce   layout.Nonce
-
-	encapsulate Encapsulator
 }
 
 // An Encapsulator is HPKE's setup of a sender.
@@ -66,17 +64,11 @@ type sealed struct {
 }
 
 // NewQuestion draws the secret of a question to a seat.
-func NewQuestion(seat attested.Seat) *Question { return NewQuestionWith(seat, encapsulate) }
-
-// NewQuestionWith is for a load generator, whose questions need no secrecy. A question is only as secret as e makes it.
-func NewQuestionWith(seat attested.Seat, e Encapsulator) *Question {
-	secret := layout.NewSecret()
-	return &Question{seat: seat, secret: secret, handle: secret.Handle(), encapsulate: e}
-}
+func NewQuestion(seat attested.Seat) *Question { return TakeUp(seat, layout.NewSecret(), 0) }
 
 // TakeUp returns a question whose Secret an earlier call has stored. Its messages count on from counter.
 func TakeUp(seat attested.Seat, secret layout.Secret, counter uint32) *Question {
-	return &Question{seat: seat, secret: secret, handle: secret.Handle(), counter: counter, encapsulate: encapsulate}
+	return &Question{seat: seat, secret: secret, handle: secret.Handle(), counter: counter}
 }
 
 // Secret returns what TakeUp needs. Whoever has it can read the answer.
@@ -95,6 +87,8 @@ type Request struct {
 	Keep int
 	// History, if set, is left out as Part is, and is ignored if it is for another seat or Body does not start with it.
 	History *History
+	// Encapsulate is nil, but for a load generator whose questions need no secrecy. A question is only as secret as it makes it.
+	Encapsulate Encapsulator
 }
 
 // Seal makes the envelope that later messages carry, in place of any earlier one. It
@@ -112,7 +106,10 @@ func (q *Question) Seal(to *view.Recipient, t token.Token, r Request, now time.T
 		return false, layout.ErrTooLarge
 	}
 	header := layout.Header{Version: layout.V2, Seat: q.seat, KeyID: to.KeyID()}
-	enc, context, err := q.encapsulate(publicKey, header.Info(t.Digest()))
+	if r.Encapsulate == nil {
+		r.Encapsulate = encapsulate
+	}
+	enc, context, err := r.Encapsulate(publicKey, header.Info(t.Digest()))
 	if err != nil {
 		return false, problem.New(problem.Malformed, "seat %d's key is unusable: %v", q.seat, err)
 	}

@@ -28,11 +28,8 @@ type Request struct {
 	Accept func(header http.Header, reply []byte) error
 }
 
-// An AccountError is a failure of the app's AccountToken. It says nothing about the account.
-type AccountError struct{ Err error }
-
-func (e *AccountError) Error() string { return fmt.Sprintf("getting the account token: %v", e.Err) }
-func (e *AccountError) Unwrap() error { return e.Err }
+// ErrAccountToken is a failure of the app's AccountToken. It says nothing about the account.
+var ErrAccountToken = errors.New("getting the account token")
 
 // ErrNoAccount says that the app gave an account token that is empty or too large.
 var ErrNoAccount = errors.New("there is no account token")
@@ -149,10 +146,10 @@ func (r *Refiller) account(ctx context.Context) (string, error) {
 	}()
 	select {
 	case <-ctx.Done():
-		return "", &AccountError{ctx.Err()}
+		return "", fmt.Errorf("%w: %w", ErrAccountToken, ctx.Err())
 	case got := <-done:
 		if got.err != nil {
-			return "", &AccountError{got.err}
+			return "", fmt.Errorf("%w: %w", ErrAccountToken, got.err)
 		}
 		account := strings.TrimSpace(got.account) // a file's last line ends with a newline
 		switch {

@@ -33,28 +33,24 @@ const (
 // Take removes and returns the oldest token that may leave under a verified manifest.
 // The state must be saved before the token is sent.
 func Take(w *device.Wallet, m *manifest.Manifest, home pool.Tag) (device.Token, bool) {
-	if Usable(w, m, home) == 0 {
-		return device.Token{}, false
-	}
-	return takeAt(w, 0), true
+	return takeAt(w, min(Usable(w, m, home), 1)-1)
 }
 
 // TakeNewest is Take for a question whose token was refused. The oldest tokens are the likeliest to be dead:
 // their epoch may be void, or a restored backup may have brought them back.
 func TakeNewest(w *device.Wallet, m *manifest.Manifest, home pool.Tag) (device.Token, bool) {
-	usable := Usable(w, m, home)
-	if usable == 0 {
-		return device.Token{}, false
-	}
-	return takeAt(w, usable-1), true
+	return takeAt(w, Usable(w, m, home)-1)
 }
 
-func takeAt(w *device.Wallet, i int) device.Token {
+func takeAt(w *device.Wallet, i int) (device.Token, bool) {
+	if i < 0 {
+		return device.Token{}, false
+	}
 	t := w.Tokens[i]
 	w.Tokens = slices.Concat(w.Tokens[:i], w.Tokens[i+1:])
 	w.Used = min(w.Used+1, maxUsed)
 	t.Bytes = bytes.Clone(t.Bytes) // or it would keep the whole record alive
-	return t
+	return t, true
 }
 
 // Put adds tokens that have never left the device: new ones, or one that Take gave and no question sent.

@@ -244,7 +244,7 @@ func TestAHungAccountTokenHoldsUpOnlyItsOwnQuestion(t *testing.T) {
 		ctx, cancel := context.WithTimeout(p.t.Context(), time.Second)
 		defer cancel()
 		_, err := p.Await(ctx, false)
-		if _, ok := errors.AsType[*AccountError](err); !ok {
+		if !errors.Is(err, ErrAccountToken) {
 			t.Errorf("got %v", err)
 		}
 		p.ask()

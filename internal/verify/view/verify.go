@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -86,13 +87,7 @@ func (p *Pending) Complete(last Memory, from uint64, proof []tlog.Hash, now time
 	if !p.NeedsProof(last) {
 		from, proof = last.checkpoint.Size, nil
 	}
-	if r := p.extends(root, last.checkpoint, from, proof); r != nil {
-		return nil, r
-	}
-	if r := p.notBehind(last.checkpoint); r != nil {
-		return nil, r
-	}
-	if r := p.times.check(p.root.ManifestAge(), now); r != nil {
+	if r := cmp.Or(p.extends(root, last.checkpoint, from, proof), p.notBehind(last.checkpoint), p.times.check(p.root.ManifestAge(), now)); r != nil {
 		return nil, r
 	}
 	return p.accept(last, now)
@@ -233,10 +228,7 @@ func (v *Verified) Fresh(now time.Time) error {
 	if v == nil || v.root == nil {
 		return refuse(Malformed, "the view was never verified")
 	}
-	if r := v.times.check(v.root.ManifestAge(), now); r != nil {
-		return r
-	}
-	if r := v.unexpired(now); r != nil {
+	if r := cmp.Or(v.times.check(v.root.ManifestAge(), now), v.unexpired(now)); r != nil {
 		return r
 	}
 	return nil

@@ -26,7 +26,7 @@ var unmet = map[string]string{
 
 // RefuseUnknown judges the top-level fields that a request's type has no place for.
 // Leaving one out in silence might change the answer, so it fails unless each is null or known to be safe to drop.
-func RefuseUnknown(fields jsontext.Value) error {
+func RefuseUnknown(fields jsontext.Value, alsoSafe ...string) error {
 	if len(fields) == 0 {
 		return nil
 	}
@@ -41,7 +41,7 @@ func RefuseUnknown(fields jsontext.Value) error {
 		switch {
 		case err != nil:
 			return err
-		case value.Kind() == 'n':
+		case value.Kind() == 'n', slices.Contains(alsoSafe, name):
 		case name == "prompt_cache_options" && asksForNoAnswer(value):
 			return errors.New(`"prompt_cache_options" with "prewarm" is not supported, since a node answers every request`)
 		case unmet[name] != "":

@@ -39,7 +39,7 @@ type (
 const (
 	MaxMessage     = layout.MaxMessage
 	ResumeSize     = layout.ResumeSize
-	V1             = layout.V1
+	V1             = Version(1)
 	V2             = layout.V2
 	MaxQuestion    = layout.MaxQuestion
 	AnswerHeadSize = layout.AnswerHeadSize

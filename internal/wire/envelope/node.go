@@ -209,3 +209,9 @@ func (s *ResponseSealer) Append(dst, src []byte, end bool) ([]byte, error) {
 	}
 	return layout.AppendPadded(dst, s.cipher, room, end, src), nil
 }
+
+// SealHistory is layout.SealPart for a node's own copy of a history, which never travels, and so has no limit and no ID.
+func SealHistory(content []byte) (key Secret, sealed []byte) {
+	key = layout.NewSecret()
+	return key, layout.AppendPadded(nil, layout.PartCipher(key), layout.PartRoom(len(content)), true, content)
+}

@@ -32,27 +32,6 @@ const (
 // signature.
 type Block = [ModulusSize]byte
 
-// A Run is neighbouring entries of a request that name the same key.
-type Run struct {
-	// Key is the key's truncated ID.
-	Key     uint8
-	Blinded []Block
-}
-
-func marshalRequest(runs ...Run) []byte {
-	size := 0
-	for _, run := range runs {
-		size += len(run.Blinded) * EntrySize
-	}
-	body := varint.Append(make([]byte, 0, varint.MaxSize+size), size)
-	for _, run := range runs {
-		for i := range run.Blinded {
-			body = append(append(body, 0, Type, run.Key), run.Blinded[i][:]...)
-		}
-	}
-	return body
-}
-
 // parseBatchResponse returns one signature for each entry requested: nil if absent.
 func parseBatchResponse(body []byte, requested int) ([]*Block, error) {
 	body, err := BatchEntries(body)

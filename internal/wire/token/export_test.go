@@ -1,5 +1,3 @@
 package token
 
-var MarshalRequest = marshalRequest
-
 func (k *PublicKey) VerifySignature(t *Token) error { return k.verifySignature(t) }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/varint"
 )
 
 // A Request is a batch of blinded tokens that awaits its signatures.
@@ -63,29 +64,25 @@ func newRequest(random io.Reader, orders []Order) (*Request, error) {
 		return nil, errors.New("a batch holds at least one token")
 	}
 	r := &Request{}
-	var runs []Run
-	for _, o := range orders {
+	for i, o := range orders {
 		if o.Count < 1 || o.Count > MaxBatch-len(r.entries) {
 			return nil, fmt.Errorf("a batch holds 1 to %d tokens, and has no room for %d", MaxBatch, o.Count)
 		}
-		id := o.Key.id.Truncated()
-		if slices.ContainsFunc(runs, func(run Run) bool { return run.Key == id }) {
+		if slices.ContainsFunc(orders[:i], func(other Order) bool { return other.Key.id.Truncated() == o.Key.id.Truncated() }) {
 			return nil, problem.New(problem.Malformed, "two token keys of one batch have the same truncated ID")
 		}
-		blinded, err := r.blind(random, o.Key, o.Count, o.Tag)
-		if err != nil {
+		if err := r.blind(random, o.Key, o.Count, o.Tag); err != nil {
 			return nil, err
 		}
-		runs = append(runs, Run{id, blinded})
 	}
-	r.body = marshalRequest(runs...)
+	r.body = append(varint.Append(nil, len(r.body)), r.body...)
 	return r, nil
 }
 
-// blind adds n entries under key, and returns their blinded messages.
-func (r *Request) blind(random io.Reader, key *PublicKey, n int, tag [8]byte) ([]Block, error) {
+// blind adds n entries under key, and their blinded messages to the body.
+func (r *Request) blind(random io.Reader, key *PublicKey, n int, tag [8]byte) error {
 	tokens := make([]Token, n)
-	messages, factors, blinded := make([]Block, n), make([]Block, n), make([]Block, n)
+	messages, factors := make([]Block, n), make([]Block, n)
 	for i := range tokens {
 		t := &tokens[i]
 		t.ChallengeDigest, t.KeyID = challengeDigest, key.id
@@ -95,17 +92,18 @@ func (r *Request) blind(random io.Reader, key *PublicKey, n int, tag [8]byte) ([
 		}
 		_, _ = random.Read(salt[:])
 		messages[i], factors[i] = t.encodePSS(salt[:]), key.random(random)
-		blinded[i] = key.n.Mul(messages[i], key.n.Pow65537(factors[i]))
+		blinded := key.n.Mul(messages[i], key.n.Pow65537(factors[i]))
+		r.body = append(append(r.body, 0, Type, key.id.Truncated()), blinded[:]...)
 	}
 	inverses := key.invertAll(factors, messages)
 	if inverses == nil {
-		return nil, problem.New(problem.Malformed, "the token key's modulus has a small factor")
+		return problem.New(problem.Malformed, "the token key's modulus has a small factor")
 	}
 	r.entries = slices.Grow(r.entries, n)
 	for i, t := range tokens {
 		r.entries = append(r.entries, entry{key, t, messages[i], inverses[i]})
 	}
-	return blinded, nil
+	return nil
 }
 
 // random returns a uniform number below the modulus.

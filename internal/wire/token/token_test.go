@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
 	"larchmere.example/blindlot/internal/wire/token/redeem"
+	"larchmere.example/blindlot/internal/wire/varint"
 )
 
 func must[T any](v T, err error) T {
@@ -119,7 +120,7 @@ func TestOneBatchServesSeveralKeys(t *testing.T) {
 	if len(tokens) != 4 || testKey.Public().Verify(tokens[2]) != nil || other.Public().Verify(tokens[3]) != nil {
 		t.Errorf("got %d tokens, or some under the wrong key", len(tokens))
 	}
-	if _, err := issuing.ParseRuns(token.MarshalRequest(runs[0], runs[1], runs[0]), true); err == nil {
+	if _, err := issuing.ParseRuns(marshalRequest(runs[0], runs[1], runs[0]), true); err == nil {
 		t.Error("a request that goes back to a key was accepted")
 	}
 	if _, err := token.NewMixedRequest(token.Order{Key: listed[0], Count: token.MaxBatch}, token.Order{Key: listed[1], Count: 1}); err == nil {
@@ -209,7 +210,7 @@ func FuzzParseRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again := token.MarshalRequest(runs...)
+		again := marshalRequest(runs...)
 		if !batch {
 			again = again[2:]
 		}
@@ -256,4 +257,18 @@ func BenchmarkToken(b *testing.B) {
 			must(0, testKey.Public().Verify(tok))
 		}
 	})
+}
+
+func marshalRequest(runs ...issuing.Run) []byte {
+	size := 0
+	for _, run := range runs {
+		size += len(run.Blinded) * token.EntrySize
+	}
+	body := varint.Append(make([]byte, 0, varint.MaxSize+size), size)
+	for _, run := range runs {
+		for i := range run.Blinded {
+			body = append(append(body, 0, token.Type, run.Key), run.Blinded[i][:]...)
+		}
+	}
+	return body
 }

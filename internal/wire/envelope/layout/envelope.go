@@ -14,11 +14,8 @@ import (
 // A Version is the first byte of an envelope, of a Resume and of an answer.
 type Version byte
 
-// The versions.
-const (
-	V1 Version = 1
-	V2 Version = 2
-)
+// V2 is the version that phones send. Package envelope also has the first.
+const V2 Version = 2
 
 const (
 	// MaxQuestion bounds a question's content.

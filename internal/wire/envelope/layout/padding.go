@@ -51,9 +51,9 @@ func PaddedSize(room int) int {
 	return room + (full+1)*(LengthSize+chunk.TagSize) + full*fullPrefix + lastPrefix
 }
 
-// partRoom is a part's bucket. The phone's uplink pays for every byte of a photo, so
+// PartRoom is a part's bucket. The phone's uplink pays for every byte of a photo, so
 // these come sixteen to a doubling.
-func partRoom(n int) int { return max(RoundUp(n, max(Step(n)/4, 1)), MinRequestRoom) }
+func PartRoom(n int) int { return max(RoundUp(n, max(Step(n)/4, 1)), MinRequestRoom) }
 
 // AppendRequestChunks seals an envelope's whole plaintext, which is given in pieces.
 func AppendRequestChunks(dst []byte, c *chunk.Counter, pieces ...[]byte) ([]byte, error) {

@@ -5,7 +5,7 @@ import "testing"
 func TestAPartsBucketsAreFineAndFew(t *testing.T) {
 	rooms := map[int]bool{}
 	for n := 0; n <= MaxPart; n += 1 + n/500 {
-		room := partRoom(n)
+		room := PartRoom(n)
 		if room < n || room > MaxPart || (n > MaxDoubling && room > n+n/16) {
 			t.Fatalf("%d bytes get room for %d", n, room)
 		}

@@ -56,14 +56,9 @@ func SealPart(content []byte) (PartKey, []byte, error) {
 	if len(content) > MaxPart {
 		return PartKey{}, nil, ErrPartTooLarge
 	}
-	key, sealed := SealHistory(content)
+	key := NewSecret()
+	sealed := AppendPadded(nil, PartCipher(key), PartRoom(len(content)), true, content)
 	return PartKey{Key: key, ID: sha256.Sum256(sealed)}, sealed, nil
-}
-
-// SealHistory is SealPart for a node's own copy of a history, which never travels, and so has no limit and no ID.
-func SealHistory(content []byte) (key Secret, sealed []byte) {
-	key = NewSecret()
-	return key, AppendPadded(nil, PartCipher(key), partRoom(len(content)), true, content)
 }
 
 // PartCipher returns the cipher of the chunks that a part's key opens.

@@ -53,7 +53,7 @@ func TestAFieldThatIsRepeatedOrCutShortIsRefused(t *testing.T) {
 
 func TestPartsGoInTheOrderOfTheirPlaces(t *testing.T) {
 	part := func(content string, at uint32) unpack.Part {
-		key, sealed := layout.SealHistory([]byte(content))
+		key, sealed := envelope.SealHistory([]byte(content))
 		return unpack.Part{envelope.PartKey{Key: key, At: at}, [][]byte{sealed}}
 	}
 	if whole, err := unpack.Insert([]byte("ce"), part("a", 0), part("b", 0), part("d", 1), part("f", 2)); string(whole) != "abcdef" {

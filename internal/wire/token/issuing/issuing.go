@@ -10,9 +10,16 @@ import (
 	"larchmere.example/blindlot/internal/wire/varint"
 )
 
+// A Run is neighbouring entries of a request that name the same key.
+type Run struct {
+	// Key is the key's truncated ID.
+	Key     uint8
+	Blinded []token.Block
+}
+
 // ParseRuns decodes the body of a single or a batch request, whose entries must all
 // be of type 2. The entries of one key must stand together.
-func ParseRuns(body []byte, batch bool) (runs []token.Run, err error) {
+func ParseRuns(body []byte, batch bool) (runs []Run, err error) {
 	if batch {
 		if body, err = token.BatchEntries(body); err != nil {
 			return nil, err
@@ -27,7 +34,7 @@ func ParseRuns(body []byte, batch bool) (runs []token.Run, err error) {
 		key := entry[2]
 		if !seen[key] {
 			seen[key] = true
-			runs = append(runs, token.Run{Key: key})
+			runs = append(runs, Run{Key: key})
 		}
 		last := &runs[len(runs)-1]
 		if binary.BigEndian.Uint16(entry) != token.Type || key != last.Key {
