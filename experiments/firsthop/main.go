@@ -42,7 +42,7 @@ var (
 	flow     = flag.String("flow", "mix", "mix (as mobile.json), turn (a later turn), warm (a new chat) or cold (no ticket)")
 	size     = flag.Int("size", 3000, "the question's bytes, unless the flow is mix")
 	chunks   = flag.Int("chunks", 1, "the chunks of each answer, unless the flow is mix")
-	via      = flag.String("via", "quic", "quic (as shipped), tcp (TCPOnly) or standard (net/http)")
+	via      = flag.String("via", "quic", "quic (as shipped), tcp (the same with no QUIC) or standard (net/http)")
 	separate = flag.Bool("separate", false, "ask for the view, then the bundle, then the answer, as release 65151fa does")
 	noPush   = flag.Bool("no-push", false, "a cold phone asks for its view")
 	proxyCmd = flag.String("proxy", "", "measure through this blindlot `program`'s proxy and the whole cluster, in place of -relay")

@@ -100,7 +100,7 @@ func (f *fleet) lend(q question) http.RoundTripper {
 		f.warm = f.warm[:n-1]
 		return t
 	}
-	return transport.New(transport.Config{Roots: f.roots, Dial: dial, TCPOnly: *via == "tcp"})
+	return transport.New(transport.Config{Roots: f.roots, Dial: dial})
 }
 
 // takeBack keeps a few transports with their connections, and the rest with only their tickets.
@@ -127,6 +127,9 @@ func (f *fleet) takeBack(t http.RoundTripper) {
 
 // do sends a request, and returns when its response's first byte came.
 func do(ctx context.Context, t http.RoundTripper, path string, body []byte, ask *joint.Ask, o transport.Options) (first time.Time, err error) {
+	if *via == "tcp" {
+		o.QUIC, o.Urgent = false, false
+	}
 	req := must(http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address(0)+path, nil))
 	if body != nil {
 		req = must(http.NewRequestWithContext(ctx, http.MethodPost, req.URL.String(), bytes.NewReader(body)))

@@ -248,7 +248,7 @@ func (t *Transport) choose(to target, r *request) route {
 	defer t.mu.Unlock()
 	tcp := t.idleTCP(to.addr)
 	quic := t.newest(to.addr, isQUIC)
-	mayQUIC := hasUDP && (r.options.Urgent || r.options.QUIC) && to.proxy == nil && !t.config.TCPOnly
+	mayQUIC := hasUDP && (r.options.Urgent || r.options.QUIC) && to.proxy == nil
 	quicIsSooner := tcp == nil || r.options.Urgent && r.ContentLength > tcpFlight && t.udp.Load() != udpFails && (quic != nil || t.ticketFor(to.host) >= 0)
 	switch {
 	case mayQUIC && quicIsSooner && quic != nil:

@@ -24,13 +24,22 @@ type request struct {
 	left    atomic.Bool
 	// handshakes says that its connection is new. The handshake is then a sign of life, which saves the server an ack.
 	handshakes atomic.Bool
-	sent       sync.Once
+	// These are the options' callbacks, or else do nothing. noteSent calls its own only once.
+	dialed, heartbeat, noteSent func()
 }
 
 func newRequest(req *http.Request) *request {
 	r := &request{Request: req, ctx: req.Context()}
 	r.options, _ = r.ctx.Value(optionsKey{}).(Options)
+	r.dialed, r.heartbeat, r.noteSent = orNothing(r.options.Dialed), orNothing(r.options.Heartbeat), sync.OnceFunc(orNothing(r.options.Sent))
 	return r
+}
+
+func orNothing(f func()) func() {
+	if f == nil {
+		return func() {}
+	}
+	return f
 }
 
 var (
@@ -49,24 +58,6 @@ func (r *request) openBody() (io.ReadCloser, error) {
 		return nil, errRewind
 	}
 	return r.GetBody()
-}
-
-func (r *request) dialed() {
-	if r.options.Dialed != nil {
-		r.options.Dialed()
-	}
-}
-
-func (r *request) heartbeat() {
-	if r.options.Heartbeat != nil {
-		r.options.Heartbeat()
-	}
-}
-
-func (r *request) noteSent() {
-	if r.options.Sent != nil {
-		r.sent.Do(r.options.Sent)
-	}
 }
 
 // small reports whether the request can be written at once, without waiting for its body or for the server.

@@ -45,9 +45,6 @@ type Config struct {
 	Proxy func(*http.Request) (*url.URL, error)
 	// Now is the wall clock, by which tickets and idle connections expire even while the device sleeps.
 	Now func() time.Time
-	// TCPOnly turns QUIC off. That costs a question with no connection two round trips.
-	// It is for measuring the difference, which journal/quic.md records.
-	TCPOnly bool
 }
 
 // A Transport is an [http.RoundTripper] for https URLs. It follows no redirect.

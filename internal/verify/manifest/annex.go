@@ -67,18 +67,12 @@ func (x *Annex) AddSections(b *cryptobyte.Builder) {
 }
 
 func (x *Annex) decode(s cryptobyte.String) bool {
-	var count, previous uint8
-	if !s.ReadUint8(&count) {
-		return false
-	}
+	var previous uint8
 	x.Sections = map[AnnexSection][]byte{}
-	for range count {
-		var section uint8
+	return codec.ReadList(&s, new([]uint8), func(s *cryptobyte.String, section *uint8) bool {
 		var value []byte
-		if !s.ReadUint8(&section) || section <= previous || !codec.ReadBlob(&s, &value) {
-			return false
-		}
-		x.Sections[AnnexSection(section)], previous = value, section
-	}
-	return codec.ReadList(&s, &x.Signatures, readSignature) && s.Empty()
+		ok := s.ReadUint8(section) && *section > previous && codec.ReadBlob(s, &value)
+		x.Sections[AnnexSection(*section)], previous = value, *section
+		return ok
+	}) && codec.ReadList(&s, &x.Signatures, readSignature) && s.Empty()
 }

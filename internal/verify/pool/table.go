@@ -131,7 +131,6 @@ func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
 	t := Table{Tags: map[string]Tag{}}
 	var others []attested.Measurement
 	var regions []string
-	var count uint8
 	s := cryptobyte.String(data)
 	ok := codec.ReadList(&s, &others, func(s *cryptobyte.String, m *attested.Measurement) bool { return s.CopyBytes(m[:]) }) &&
 		codec.ReadList(&s, &regions, func(s *cryptobyte.String, name *string) bool {
@@ -139,23 +138,17 @@ func ParseTable(data []byte, a *manifest.Approval) (Table, error) {
 			ok := codec.ReadText(s, name) && s.CopyBytes(tag[:])
 			t.Tags[*name] = tag
 			return ok
-		}) &&
-		s.ReadUint8(&count) && count <= Most
+		})
+	releases := slices.Concat(a.Releases, others)
+	ok = ok && codec.ReadList(&s, (*[]Pool)(&t.Pools), func(s *cryptobyte.String, p *Pool) bool {
+		if p != &t.Pools[0] {
+			return p.readTerms(s, regions) && p.readSeats(s, releases)
+		}
+		p.Roster, p.Releases = a.Roster, slices.Clone(a.Releases)
+		return len(t.Pools) <= Most && p.readTerms(s, regions)
+	})
 	if !ok {
 		return Table{}, errMalformed
-	}
-	releases := slices.Concat(a.Releases, others)
-	t.Pools = make([]Pool, count)
-	for i := range t.Pools {
-		p := &t.Pools[i]
-		if !p.readTerms(&s, regions) {
-			return Table{}, errMalformed
-		}
-		if i == 0 {
-			p.Roster, p.Releases = a.Roster, slices.Clone(a.Releases)
-		} else if !p.readSeats(&s, releases) {
-			return Table{}, errMalformed
-		}
 	}
 	if err := t.Validate(a); err != nil {
 		return Table{}, err

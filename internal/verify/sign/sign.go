@@ -5,6 +5,7 @@ package sign
 import (
 	"crypto/ed25519"
 	"encoding/hex"
+	"slices"
 
 	"larchmere.example/blindlot/internal/wire/codec"
 )
@@ -29,10 +30,7 @@ func (k Key[K]) Verify(fleet string, body []byte, sig Signature) bool {
 // Message returns what a key of kind K signs for a body.
 func Message[K Kind](fleet string, body []byte) []byte {
 	var kind K
-	purpose := kind.Purpose()
-	m := make([]byte, 0, len(purpose)+len(fleet)+1+len(body))
-	m = append(append(m, purpose...), fleet...)
-	return append(append(m, '\n'), body...)
+	return slices.Concat([]byte(kind.Purpose()+fleet+"\n"), body)
 }
 
 func (k Key[K]) String() string { return hex.EncodeToString(k[:]) }

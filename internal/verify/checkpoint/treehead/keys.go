@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
-	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -125,6 +124,5 @@ func (k WitnessKey) Line(c Cosignature) []byte {
 
 // CosignedMessage returns what a witness signs for a note's text at a time.
 func CosignedMessage(text []byte, unix int64) []byte {
-	m := append(make([]byte, 0, 48+len(text)), "cosignature/v1\ntime "...)
-	return append(append(strconv.AppendInt(m, unix, 10), '\n'), text...)
+	return fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", unix, text)
 }

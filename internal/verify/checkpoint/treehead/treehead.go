@@ -3,15 +3,15 @@
 package treehead
 
 import (
-	"encoding/base64"
+	"fmt"
 	"math/bits"
 	"slices"
-	"strconv"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"larchmere.example/blindlot/internal/verify/sign"
+	"larchmere.example/blindlot/internal/wire/codec"
 )
 
 const (
@@ -31,9 +31,7 @@ type Tree struct {
 
 // Text returns the body of t's checkpoint, which is what gets signed.
 func (t Tree) Text(origin string) []byte {
-	b := append(append(make([]byte, 0, len(origin)+64), origin...), '\n')
-	b = append(strconv.AppendUint(b, t.Size, 10), '\n')
-	return append(base64.StdEncoding.AppendEncode(b, t.Root[:]), '\n')
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", origin, t.Size, t.Root)
 }
 
 // Extends reports whether proof shows that old is a prefix of t.
@@ -85,45 +83,32 @@ func (c Cosigned) SignedBy(origin string, keys []LogKey) bool {
 func (c Cosigned) Marshal(b *cryptobyte.Builder) error {
 	b.AddUint64(c.Size)
 	b.AddBytes(c.Root[:])
-	b.AddUint8(uint8(len(c.Signatures)))
-	for _, s := range c.Signatures {
+	codec.AddList(b, c.Signatures, func(b *cryptobyte.Builder, s Signature) {
 		b.AddUint32(s.KeyID)
 		b.AddBytes(s.Signature[:])
-	}
-	b.AddUint8(uint8(len(c.Cosignatures)))
-	for _, s := range c.Cosignatures {
+	})
+	codec.AddList(b, c.Cosignatures, func(b *cryptobyte.Builder, s Cosignature) {
 		b.AddUint32(s.KeyID)
 		b.AddUint64(uint64(s.Time))
 		b.AddBytes(s.Signature[:])
-	}
+	})
 	return nil
 }
 
 // Read consumes the compact form from s and reports whether it was well formed.
 func (c *Cosigned) Read(s *cryptobyte.String) bool {
-	var n uint8
-	if !s.ReadUint64(&c.Size) || c.Size > MaxSize || !s.CopyBytes(c.Root[:]) || !s.ReadUint8(&n) || n > MaxSignatures {
-		return false
+	signature := func(s *cryptobyte.String, sig *Signature) bool {
+		return s.ReadUint32(&sig.KeyID) && s.CopyBytes(sig.Signature[:])
 	}
-	c.Signatures = make([]Signature, n)
-	for i := range c.Signatures {
-		if sig := &c.Signatures[i]; !s.ReadUint32(&sig.KeyID) || !s.CopyBytes(sig.Signature[:]) {
-			return false
-		}
-	}
-	if !s.ReadUint8(&n) || n > MaxSignatures {
-		return false
-	}
-	c.Cosignatures = make([]Cosignature, n)
-	for i := range c.Cosignatures {
+	cosignature := func(s *cryptobyte.String, sig *Cosignature) bool {
 		var unix uint64
-		sig := &c.Cosignatures[i]
-		if !s.ReadUint32(&sig.KeyID) || !s.ReadUint64(&unix) || unix > MaxTime || !s.CopyBytes(sig.Signature[:]) {
-			return false
-		}
+		ok := s.ReadUint32(&sig.KeyID) && s.ReadUint64(&unix) && unix <= MaxTime && s.CopyBytes(sig.Signature[:])
 		sig.Time = int64(unix)
+		return ok
 	}
-	return true
+	return s.ReadUint64(&c.Size) && c.Size <= MaxSize && s.CopyBytes(c.Root[:]) &&
+		codec.ReadList(s, &c.Signatures, signature) && len(c.Signatures) <= MaxSignatures &&
+		codec.ReadList(s, &c.Cosignatures, cosignature) && len(c.Cosignatures) <= MaxSignatures
 }
 
 // Contradicts reports whether t and old cannot both be states of one log.

@@ -1,6 +1,7 @@
 package framed
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -28,11 +29,7 @@ type parser struct {
 	err           error
 }
 
-func (p *parser) fail(err error) {
-	if p.err == nil {
-		p.err = err
-	}
-}
+func (p *parser) fail(err error) { p.err = cmp.Or(p.err, err) }
 
 func (p *parser) number() int {
 	v, n := varint.Read(p.in[p.pos:])
