@@ -112,16 +112,8 @@ func response(req *http.Request, status int, contentType string, body io.ReadClo
 
 // translated is an answer in the form of the Responses API.
 type translated struct {
-	from io.Reader
+	io.Reader
 	io.Closer
-}
-
-func (t translated) Read(p []byte) (int, error) {
-	n, err := t.from.Read(p)
-	if errors.Is(err, openai.ErrNotChat) {
-		err = &Error{Code: Interrupted, Err: err}
-	}
-	return n, err
 }
 
 type detailsKey struct{}

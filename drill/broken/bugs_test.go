@@ -80,7 +80,7 @@ var faultScenes = []scene{
 		builds: []build{
 			{{
 				name: "the gateway ignores a token's signature", shows: shows(breaks(check.BadTokensAccepted, "invalid_token")),
-				file: "internal/operator/gateway/question.go", sound: "key.Verify(tok); err != nil", broken: "key.Verify(tok); false",
+				file: "internal/operator/gateway/question.go", sound: "redeem.Verify(key.PublicKey, tok); err != nil", broken: "redeem.Verify(key.PublicKey, tok); false",
 			}, {
 				name: "the draw favours low seats", shows: shows(breaks(check.Exposure, "")),
 				file: "internal/phone/call/lot.go", sound: "LiveSeat(int(n.Int64()))", broken: "LiveSeat(int(n.Int64()) / 4)",

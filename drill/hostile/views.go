@@ -29,6 +29,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/view/prover"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/token"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 // A sighting is the real log at one moment, with the stolen keys to sign forks of it.
@@ -177,7 +178,7 @@ func (k *attack) markedKeys(ctx context.Context) (tactic, error) {
 			return true
 		},
 		ask: func(o *opened) reply {
-			if o.paid.KeyID == realKey.ID() && realKey.Verify(o.paid) != nil {
+			if o.paid.KeyID == realKey.ID() && redeem.Verify(realKey, o.paid) != nil {
 				k.breach(record.Marked, "device %d paid with a token that the issuer had spoilt", o.device)
 			}
 			return nil

@@ -5,6 +5,7 @@ import (
 
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 func TestUnblindedTokensAreValidAndDistinct(t *testing.T) {
@@ -18,7 +19,7 @@ func TestUnblindedTokensAreValidAndDistinct(t *testing.T) {
 	}
 	seen := map[[32]byte]bool{}
 	for _, issued := range must(request.Finalize(issuing.MarshalBatchResponse(signatures, n))) {
-		if seen[issued.Digest()] = true; key.Public().Verify(issued) != nil {
+		if seen[issued.Digest()] = true; redeem.Verify(key.Public(), issued) != nil {
 			t.Error("a token is not valid")
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 )
 
 // A phone is one installation of the app.
@@ -104,7 +105,7 @@ func (g *Generator) newDeviceID() uint64 {
 // are the ones that it fetched before warm-up under the key that would by then be in use.
 func (g *Generator) tokensLeft(r *rand.Rand, away time.Duration) (left int) {
 	m := g.fleet.view().Manifest()
-	life := m.KeyPlan().TokenKeyLife
+	life := amend.KeyPlanOf(m).TokenKeyLife
 	if life == 0 {
 		return 0
 	}

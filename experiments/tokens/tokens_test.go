@@ -16,6 +16,7 @@ import (
 	"larchmere.example/blindlot/internal/operator/signer"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 func must[T any](v T, err error) T {
@@ -69,7 +70,7 @@ func BenchmarkTokens(b *testing.B) {
 		finished := must(request.Finalize(response))[0]
 		step("rsa/phone", 1, func() { must(token.NewRequest(ours.Public(), n)); must(request.Finalize(response)) })
 		step("rsa/issuer", 1, func() { must(ours.Sign(blinded)) })
-		step("rsa/gateway", n, func() { must(0, ours.Public().Verify(finished)) })
+		step("rsa/gateway", n, func() { must(0, redeem.Verify(ours.Public(), finished)) })
 
 		list := inputs(n)
 		batch := Blind(list)

@@ -168,7 +168,7 @@ func (m *message) start(b *link.Batch) error {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	a := &answer{node: n, cancel: cancel, resumable: m.resume != nil, linger: u.linger, named: u.named}
-	a.awaitsPart = !u.part().IsZero()
+	a.awaitsPart = u.part() != envelope.PartKey{}
 	a.head.Status, a.changed.L = http.StatusOK, &a.mu
 	if a.resumable {
 		a.addField(layout.Opened(u.key.ID())) // The phone may seal the same secret to the seat's next node too.

@@ -154,7 +154,7 @@ func (u *upload) part() envelope.PartKey {
 
 // parts returns the keys of all its parts, of which that one is the first.
 func (u *upload) parts() []envelope.PartKey {
-	if u.part().IsZero() {
+	if u.part() == (envelope.PartKey{}) {
 		return nil
 	}
 	return append([]envelope.PartKey{u.part()}, u.turn.Parts...)

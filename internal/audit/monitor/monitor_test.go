@@ -331,7 +331,7 @@ func TestAlerts(t *testing.T) {
 		"a coming key that changes": {monitor.KindKey, func(w *world) {
 			for tag := range byte(2) {
 				w.Log.Update(func(m *manifest.Manifest) {
-					amend.SetKeyPlan(m, manifest.KeyPlan{Coming: []manifest.ComingKey{{Epoch: m.Token.Epoch + 1, Tag: manifest.KeyTag{tag}}}})
+					amend.SetKeyPlan(m, amend.KeyPlan{Coming: []manifest.ComingKey{{Epoch: m.Token.Epoch + 1, Tag: manifest.KeyTag{tag}}}})
 				})
 			}
 		}},

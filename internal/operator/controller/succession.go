@@ -104,7 +104,7 @@ func (s *succession) add(fresh []keys.Public) {
 
 // succession reads the keys of one kind from m.
 func (p Policy) succession(m *manifest.Manifest, kind api.KeyKind) succession {
-	s, plan := succession{kind: kind, public: map[keys.Name][]byte{}}, m.KeyPlan()
+	s, plan := succession{kind: kind, public: map[keys.Name][]byte{}}, amend.KeyPlanOf(m)
 	if kind == api.TokenKey {
 		s.life, s.depth, s.retiring = p.TokenKeyLife.Or(defaultKeyLife), manifest.MaxComingKeys, plan.RetireToken
 		s.previous, s.inUse, s.standIn, s.debt = m.TokenAccepted, m.Token, m.StandIn, memo.KeyDebt(m)
@@ -128,7 +128,7 @@ func (p Policy) succession(m *manifest.Manifest, kind api.KeyKind) succession {
 
 // writeTo puts the keys back in m.
 func (s *succession) writeTo(m *manifest.Manifest) {
-	plan := m.KeyPlan()
+	plan := amend.KeyPlanOf(m)
 	if s.kind == api.TokenKey {
 		m.TokenAccepted, m.Token, m.StandIn = s.previous, s.inUse, s.standIn
 		memo.SetKeyDebt(m, s.debt)

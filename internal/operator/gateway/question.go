@@ -164,7 +164,7 @@ func (k *question) pay(q *request, n *node, header envelope.Header, key tokenKey
 	case key.homes.For(tok.Nonce) != l.keys.home:
 		return errOtherHome
 	}
-	if err := key.Verify(tok); err != nil {
+	if err := redeem.Verify(key.PublicKey, tok); err != nil {
 		return err
 	}
 	digest := tok.Digest()

@@ -144,7 +144,7 @@ func (f *fleet) latest() *manifest.Manifest {
 			m.Ledger = append(m.Ledger, manifest.LedgerEpoch{Kind: manifest.Quota, Number: number})
 		}
 	}
-	var plan manifest.KeyPlan
+	var plan amend.KeyPlan
 	for e := epoch + 1; e <= epoch+manifest.MaxComingKeys; e++ {
 		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: e, Tag: manifest.TagOf(listed(e).Key)})
 	}

@@ -52,7 +52,7 @@ func manifestAt(epoch uint32, coming ...uint32) *manifest.Manifest {
 		TokenAccepted: []manifest.TokenKey{{Epoch: epoch - 1, Key: publicKey(epoch - 1).Bytes()}},
 		Ledger:        []manifest.LedgerEpoch{{Kind: manifest.Tokens, Number: epoch}, someDay},
 	}
-	var plan manifest.KeyPlan
+	var plan amend.KeyPlan
 	for _, epoch := range coming {
 		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: epoch, Tag: manifest.TagOf(publicKey(epoch).Bytes())})
 	}
@@ -166,7 +166,7 @@ func TestComingEpochsGetAFewTokensAndCostTodayNothing(t *testing.T) {
 		w := f.post(token.BatchRequestType, f.bearer, r.Body())
 		got := map[uint32]int{}
 		for _, tok := range must(r.Finalize(w.Body.Bytes())) {
-			got[uint32(slices.IndexFunc(testKeys[:], func(k *signer.Key) bool { return k.Public().Verify(tok) == nil }))]++
+			got[uint32(slices.IndexFunc(testKeys[:], func(k *signer.Key) bool { return redeem.Verify(k.Public(), tok) == nil }))]++
 		}
 		if w.Code != http.StatusPartialContent || !maps.Equal(got, want) {
 			t.Errorf("status %d with tokens by epoch %v, want %v", w.Code, got, want)

@@ -22,6 +22,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/ohttp"
 	"larchmere.example/blindlot/internal/wire/problem"
+	"larchmere.example/blindlot/internal/wire/token/redeem"
 )
 
 func must[T any](v T, err error) T {
@@ -333,7 +334,7 @@ func TestNewKeysDifferFromListedOnesInTheirLastByte(t *testing.T) {
 func TestATokenKeyOfTheFirstReleaseKeepsItsPublicHalf(t *testing.T) {
 	h := must(Token.hold(must(Token.fromSeed([32]byte{1}, 3)), 3))
 	derived := must(signer.Derive([32]byte{1}, 3)).Public()
-	if err := derived.Verify(must(h.key.Mint(1))[0]); err != nil || !bytes.Equal(h.public.Key, derived.Bytes()) {
+	if err := redeem.Verify(derived, must(h.key.Mint(1))[0]); err != nil || !bytes.Equal(h.public.Key, derived.Bytes()) {
 		t.Errorf("the stored key differs: %v", err)
 	}
 }

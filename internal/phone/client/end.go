@@ -42,7 +42,7 @@ func (a *asking) end(cause error, e call.Ending) error {
 	alarm := a.client.recordEnd(a.ctx, record, a.unusedTokens())
 	if record.How == draw.Answered {
 		a.reopen = a.client.reopener(record)
-		delivery.reopen.Store(new(a.reopen))
+		delivery.Reopen.Store(new(a.reopen))
 		if cause == nil && a.ctx.Err() != nil {
 			// The call's time ran out at the last moment, so its caller may already have reported a failure.
 			a.reopen(draw.Settled)
@@ -77,16 +77,9 @@ func (c *Client) reopener(record call.Record) func(draw.Ending) {
 
 // A Delivery lets a caller that passes an answer on say afterwards that it may not have arrived.
 type Delivery struct {
-	reopen    atomic.Pointer[func(draw.Ending)]
-	Canceling sync.WaitGroup // counts the question's cancel while that is on its way
+	Reopen    atomic.Pointer[func(draw.Ending)] // records another ending. It is nil unless the question has been answered
+	Canceling sync.WaitGroup                    // counts the question's cancel while that is on its way
 }
 
 // A DeliveryKey holds, in a context, the *Delivery of its one question.
 type DeliveryKey struct{}
-
-// Doubt has the same request go to the same seat if it comes again soon. It does nothing unless the question has been answered.
-func (d *Delivery) Doubt() {
-	if reopen := d.reopen.Swap(nil); reopen != nil {
-		(*reopen)(draw.Settled)
-	}
-}

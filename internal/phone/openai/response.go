@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/wire/chat"
 )
 
@@ -16,7 +17,7 @@ import (
 const maxAnswer = 64 << 20
 
 // ErrNotChat means that a node's answer could not be translated.
-var ErrNotChat = errors.New("the node's answer is not a chat completion, or is too large")
+var ErrNotChat = call.Errorf(call.Interrupted, "the node's answer is not a chat completion, or is too large")
 
 // A Response turns the answer to a chat into that of the Responses API.
 type Response struct {

@@ -13,6 +13,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/direct"
 	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/draw"
 )
 
 // Servers can time an answer so that it reaches the proxy just as its caller gives up. The caller then asks again,
@@ -39,6 +40,13 @@ func watchDelivery(r *http.Request, d *client.Delivery) {
 		defer c.mu.Unlock()
 		c.last = d
 		c.answered = time.Now()
+	}
+}
+
+// doubt has the same request go to the same seat if it comes again soon. It does nothing unless the question has been answered.
+func doubt(d *client.Delivery) {
+	if reopen := d.Reopen.Swap(nil); reopen != nil {
+		(*reopen)(draw.Settled)
 	}
 }
 
@@ -117,7 +125,7 @@ func (c *caller) Close() error {
 	c.mu.Unlock()
 	switch {
 	case last != nil && reset:
-		last.Doubt()
+		doubt(last)
 	case last != nil && time.Now().Before(until):
 		go c.linger(last, until)
 		return nil
@@ -135,6 +143,6 @@ func (c *caller) linger(last *client.Delivery, until time.Time) {
 		_, err = c.socket.Read(make([]byte, 1))
 	}
 	if isReset(err) {
-		last.Doubt()
+		doubt(last)
 	}
 }

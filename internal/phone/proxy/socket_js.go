@@ -29,5 +29,5 @@ func mayBeReadable(uintptr) bool { return true }
 func Direct(ctx context.Context) (_ context.Context, unread, awaitCancel func()) {
 	c := &caller{last: new(client.Delivery), exchanges: &exchanges{byBody: map[uint64]map[*exchange]bool{}}}
 	ctx = context.WithValue(ctx, http.LocalAddrContextKey, new(net.UnixAddr))
-	return context.WithValue(ctx, callerKey{}, c), func() { c.last.Doubt() }, func() { c.last.Canceling.Wait() }
+	return context.WithValue(ctx, callerKey{}, c), func() { doubt(c.last) }, func() { c.last.Canceling.Wait() }
 }

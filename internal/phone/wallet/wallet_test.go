@@ -46,7 +46,7 @@ func manifestOf(epoch int) *manifest.Manifest {
 		return manifest.TokenKey{Epoch: uint32(e), Key: keys()[e].Public().Bytes()}
 	}
 	m := &manifest.Manifest{Token: listed(epoch), TokenAccepted: []manifest.TokenKey{listed(epoch - 1)}}
-	var plan manifest.KeyPlan
+	var plan amend.KeyPlan
 	for e := epoch + 1; e <= epoch+manifest.MaxComingKeys; e++ {
 		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: uint32(e), Tag: manifest.TagOf(listed(e).Key)})
 	}

@@ -3,7 +3,6 @@ package manifest
 import (
 	"crypto/sha256"
 	"slices"
-	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -39,40 +38,22 @@ type ComingKey struct {
 	Tag   KeyTag
 }
 
-// A KeyPlan says what will become of the gateway and token keys.
+// A KeyPlan is what a phone reads of what will become of the keys. Package amend has the rest.
 type KeyPlan struct {
 	// Coming holds consecutive epochs, all later than the manifest's Token.
 	Coming []ComingKey
-	// TokenKeyLife is how long each token key is meant to be in use, in whole seconds.
-	TokenKeyLife time.Duration
-	// RetireGateway and RetireToken say that the key in use will be replaced as soon
-	// as its promise has run out, and not at the end of its usual life.
-	RetireGateway, RetireToken bool
 }
 
-// The flags in the first byte of an encoded KeyPlan.
-const (
-	RetireGatewayFlag = 1 << iota
-	RetireTokenFlag
-)
-
 // KeyPlan returns the manifest's plan, which is zero if it has none that can be read.
-func (m *Manifest) KeyPlan() KeyPlan {
+func (m *Manifest) KeyPlan() (plan KeyPlan) {
 	s := cryptobyte.String(m.Extension(ExtensionKeyPlan))
-	var (
-		flags       uint8
-		life, first uint32
-		tags        []KeyTag
-	)
+	const forServers = 1 + 4
+	var first uint32
+	var tags []KeyTag
 	readTag := func(s *cryptobyte.String, tag *KeyTag) bool { return s.CopyBytes(tag[:]) }
 	// Bytes after the tags are room to grow.
-	if !s.ReadUint8(&flags) || !s.ReadUint32(&life) || !s.ReadUint32(&first) || !codec.ReadList(&s, &tags, readTag) {
+	if !s.Skip(forServers) || !s.ReadUint32(&first) || !codec.ReadList(&s, &tags, readTag) {
 		return KeyPlan{}
-	}
-	plan := KeyPlan{
-		TokenKeyLife:  time.Duration(life) * time.Second,
-		RetireGateway: flags&RetireGatewayFlag != 0,
-		RetireToken:   flags&RetireTokenFlag != 0,
 	}
 	for i, tag := range tags[:min(len(tags), MaxComingKeys)] {
 		if epoch := first + uint32(i); epoch > m.Token.Epoch && epoch >= first {

@@ -10,8 +10,8 @@ import (
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 )
 
-func fullPlan() manifest.KeyPlan {
-	plan := manifest.KeyPlan{TokenKeyLife: 24 * time.Hour, RetireToken: true}
+func fullPlan() amend.KeyPlan {
+	plan := amend.KeyPlan{TokenKeyLife: 24 * time.Hour, RetireToken: true}
 	for i := range uint32(manifest.MaxComingKeys) {
 		plan.Coming = append(plan.Coming, manifest.ComingKey{Epoch: 8 + i, Tag: manifest.TagOf([]byte{byte(i)})})
 	}
@@ -22,7 +22,7 @@ func TestAKeyPlanIsSmallAndReadsBack(t *testing.T) {
 	before := &manifest.Manifest{Token: manifest.TokenKey{Epoch: 7}}
 	m := amend.Clone(before)
 	amend.SetKeyPlan(m, fullPlan())
-	if got := m.KeyPlan(); !reflect.DeepEqual(got, fullPlan()) {
+	if got := amend.KeyPlanOf(m); !reflect.DeepEqual(got, fullPlan()) {
 		t.Errorf("the plan reads back as %+v", got)
 	}
 	with, _ := logentry.Marshal(m)
@@ -55,10 +55,10 @@ func FuzzKeyPlan(f *testing.F) {
 		if err != nil {
 			return
 		}
-		plan := m.KeyPlan()
+		plan := amend.KeyPlanOf(m)
 		amend.SetKeyPlan(m, plan)
-		if len(plan.Coming) > manifest.MaxComingKeys || !reflect.DeepEqual(m.KeyPlan(), plan) {
-			t.Fatalf("%+v reads back as %+v", plan, m.KeyPlan())
+		if len(plan.Coming) > manifest.MaxComingKeys || !reflect.DeepEqual(amend.KeyPlanOf(m), plan) {
+			t.Fatalf("%+v reads back as %+v", plan, amend.KeyPlanOf(m))
 		}
 	})
 }

@@ -41,7 +41,7 @@ func midRollout(seats, releases int) *viewtest.Fleet {
 			a.Roster = manifest.NewRoster(slices.DeleteFunc(a.Roster.Seats(), func(seat attest.Seat) bool { return seat%50 == 49 })...)
 		})
 		m.LastWithdrawal = 1
-		amend.SetKeyPlan(m, manifest.KeyPlan{Coming: make([]manifest.ComingKey, manifest.MaxComingKeys)})
+		amend.SetKeyPlan(m, amend.KeyPlan{Coming: make([]manifest.ComingKey, manifest.MaxComingKeys)})
 		m.GatewayAccepted, m.TokenAccepted, m.Ledger = []manifest.GatewayKey{m.Gateway, m.Gateway}, []manifest.TokenKey{m.Token}, nil
 		for n := range uint32(5) {
 			m.Ledger = append(m.Ledger, manifest.LedgerEpoch{Kind: manifest.Tokens, Number: n, Shards: make([]uint16, 8)})

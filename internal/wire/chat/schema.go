@@ -2,7 +2,7 @@ package chat
 
 import (
 	"bytes"
-	"fmt"
+	"cmp"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -75,37 +75,15 @@ func (g *Grammar) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A SchemaField is one of a request's schemas.
-type SchemaField struct {
-	// Name is the field that holds it, for errors.
-	Name   string
-	Schema Schema
-	// Function is the tool whose parameters it describes, or nil if it describes the answer.
-	Function *Function
-}
-
-// Schemas returns the schemas that the request holds.
-func (r *Request) Schemas() (fields []SchemaField) {
-	add := func(name string, s Schema, f *Function) {
-		if len(s) > 0 {
-			fields = append(fields, SchemaField{name, s, f})
-		}
+// SchemaSize returns the bytes of all the schemas that the request holds.
+func (r *Request) SchemaSize() int {
+	size := len(r.JSONSchema) + len(cmp.Or(r.StructuredOutputs, &StructuredOutputs{}).JSON)
+	for _, t := range r.Tools {
+		size += len(t.Function.Parameters)
 	}
-	add("json_schema", r.JSONSchema, nil)
-	for i := range r.Tools {
-		add(fmt.Sprintf("tools[%d]", i), r.Tools[i].Function.Parameters, &r.Tools[i].Function)
+	for _, f := range r.Functions {
+		size += len(f.Parameters)
 	}
-	for i := range r.Functions {
-		add(fmt.Sprintf("functions[%d]", i), r.Functions[i].Parameters, &r.Functions[i])
-	}
-	if format := r.ResponseFormat; format != nil {
-		add("response_format", format.Schema, nil)
-		if format.JSONSchema != nil {
-			add("response_format", format.JSONSchema.Schema, nil)
-		}
-	}
-	if r.StructuredOutputs != nil {
-		add("structured_outputs", r.StructuredOutputs.JSON, nil)
-	}
-	return fields
+	format := cmp.Or(r.ResponseFormat, &ResponseFormat{})
+	return size + len(format.Schema) + len(cmp.Or(format.JSONSchema, &NamedSchema{}).Schema)
 }

@@ -165,11 +165,7 @@ func (r *Request) checkConstraints() error {
 	if r.StructuredOutputs != nil && len(r.StructuredOutputs.Other) > 0 {
 		return Fault(`structured_outputs: it may hold only "json", "json_object", "regex", "choice" and "grammar"`)
 	}
-	size := 0
-	for _, f := range r.Schemas() {
-		size += len(f.Schema)
-	}
-	if size > maxSchemas {
+	if r.SchemaSize() > maxSchemas {
 		return fmt.Errorf("a request's schemas may take %d KiB in all", maxSchemas>>10)
 	}
 	return nil

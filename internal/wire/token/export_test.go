@@ -1,3 +1,10 @@
 package token
 
-func (k *PublicKey) VerifySignature(t *Token) error { return k.verifySignature(t) }
+const (
+	SaltSize   = saltSize
+	SaltStart  = saltStart
+	MaskedSize = maskedSize
+)
+
+func (t *Token) EncodePSS(salt []byte) Block { return t.encodePSS(salt) }
+func (t *Token) Input() [inputSize]byte      { return t.input() }

@@ -69,24 +69,6 @@ func (k *PublicKey) ID() KeyID { return k.id }
 // Modulus returns the key's modulus.
 func (k *PublicKey) Modulus() *modn.Modulus { return k.n }
 
-var errSignature = problem.New(problem.TokenInvalid, "the token's signature is wrong")
-
-// Verify checks that t answers Challenge and is signed by k. Its errors are
-// problem.TokenInvalid.
-func (k *PublicKey) Verify(t Token) error {
-	if t.ChallengeDigest != challengeDigest {
-		return problem.New(problem.TokenInvalid, "the token answers another challenge")
-	}
-	return k.verifySignature(&t)
-}
-
-func (k *PublicKey) verifySignature(t *Token) error {
-	if t.KeyID != k.id || !k.n.Above(&t.Authenticator) || !t.verifyPSS(k.n.Pow65537(t.Authenticator)) {
-		return errSignature
-	}
-	return nil
-}
-
 // WithMultiplier returns the same key, whose arithmetic uses the Multiplier that prepare makes.
 func (k *PublicKey) WithMultiplier(prepare func(*bigmod.Modulus) modn.Multiplier) *PublicKey {
 	fast := *k

@@ -46,8 +46,8 @@ func (t *Token) encodePSS(salt []byte) Block {
 	return em
 }
 
-// verifyPSS parses nothing but the salt: it builds the one right message and compares.
-func (t *Token) verifyPSS(em Block) bool {
+// EncodedIn reports whether em encodes t. It parses nothing but the salt: it builds the one right message and compares.
+func (t *Token) EncodedIn(em Block) bool {
 	flipMask(&em)
 	return em == t.unmaskedPSS(em[saltStart:maskedSize])
 }

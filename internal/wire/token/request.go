@@ -161,7 +161,7 @@ func (r *Request) Finalize(response []byte) ([]Token, error) {
 		t.Authenticator = e.key.n.Mul(*blindSignature, e.inverse)
 		// Comparing with our own message also stops an issuer from choosing the salt.
 		if e.key.n.Pow65537(t.Authenticator) != e.message {
-			return nil, errSignature
+			return nil, problem.New(problem.TokenInvalid, "the token's signature is wrong")
 		}
 		tokens = append(tokens, t)
 	}

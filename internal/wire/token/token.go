@@ -3,7 +3,7 @@
 // (draft-ietf-privacypass-batched-tokens). It holds no private key: see signer.
 //
 // A phone calls NewRequest, posts its Body to an issuer and calls Finalize. A
-// gateway calls redeem.ParseAuthorization and PublicKey.Verify.
+// gateway calls redeem.ParseAuthorization and redeem.Verify.
 package token
 
 import (

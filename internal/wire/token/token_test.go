@@ -54,10 +54,10 @@ func TestVectors(t *testing.T) {
 			t.Errorf("case %d: signed %x", i, got)
 		}
 		tok := must(token.Parse(v.Token))
-		if err := public.VerifySignature(&tok); err != nil || !bytes.Equal(tok.Marshal(), v.Token) {
+		if err := redeem.VerifySignature(public, &tok); err != nil || !bytes.Equal(tok.Marshal(), v.Token) {
 			t.Errorf("case %d: %v", i, err)
 		}
-		if public.Verify(tok) == nil {
+		if redeem.Verify(public, tok) == nil {
 			t.Errorf("case %d: a token for another challenge verified", i)
 		}
 	}
@@ -99,7 +99,7 @@ func TestIssuance(t *testing.T) {
 		tokens := must(r.Finalize(answer(r, testKey, c[1])))
 		digests := map[[32]byte]bool{}
 		for _, tok := range tokens {
-			if err := testKey.Public().Verify(must(redeem.ParseAuthorization(tok.Authorization()))); err != nil {
+			if err := redeem.Verify(testKey.Public(), must(redeem.ParseAuthorization(tok.Authorization()))); err != nil {
 				t.Error(err)
 			}
 			digests[tok.Digest()] = true
@@ -117,7 +117,7 @@ func TestOneBatchServesSeveralKeys(t *testing.T) {
 	runs := must(issuing.ParseRuns(r.Body(), true))
 	signatures := slices.Concat(must(testKey.Sign(runs[0].Blinded)), must(other.Sign(runs[1].Blinded[:1])))
 	tokens := must(r.Finalize(issuing.MarshalBatchResponse(signatures, 5)))
-	if len(tokens) != 4 || testKey.Public().Verify(tokens[2]) != nil || other.Public().Verify(tokens[3]) != nil {
+	if len(tokens) != 4 || redeem.Verify(testKey.Public(), tokens[2]) != nil || redeem.Verify(other.Public(), tokens[3]) != nil {
 		t.Errorf("got %d tokens, or some under the wrong key", len(tokens))
 	}
 	if _, err := issuing.ParseRuns(marshalRequest(runs[0], runs[1], runs[0]), true); err == nil {
@@ -159,7 +159,7 @@ func TestEveryBitOfATokenCounts(t *testing.T) {
 		bad[i/8] ^= 1 << (i % 8)
 		tok, err := token.Parse(bad)
 		if err == nil {
-			err = testKey.Public().Verify(tok)
+			err = redeem.Verify(testKey.Public(), tok)
 		}
 		if !errors.Is(err, problem.TokenInvalid) {
 			t.Fatalf("bit %d: %v", i, err)
@@ -227,7 +227,7 @@ func FuzzFinalize(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		tokens, _ := r.Finalize(data)
 		for _, tok := range tokens {
-			if err := testKey.Public().Verify(tok); err != nil {
+			if err := redeem.Verify(testKey.Public(), tok); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -254,7 +254,7 @@ func BenchmarkToken(b *testing.B) {
 	step("finalize", func() { must(r.Finalize(response)) })
 	step("verify", func() {
 		for _, tok := range tokens {
-			must(0, testKey.Public().Verify(tok))
+			must(0, redeem.Verify(testKey.Public(), tok))
 		}
 	})
 }

@@ -27,7 +27,7 @@ type Validators struct {
 func Check(r *chat.Request) (Validators, error) {
 	v := Validators{Arguments: map[chat.Name]*Validator{}}
 	c, schemas := compiler{patterns: map[string]*pattern{}}, newReader()
-	for _, f := range r.Schemas() {
+	for _, f := range fieldsOf(r) {
 		d, err := readDocument(f.Schema)
 		if err == nil {
 			err = schemas.check(d)

@@ -20,7 +20,7 @@ func largestView(log *viewtest.Fleet, w *world) int {
 	m := log.Log.Manifest()
 	w.fleet.Describe(m)
 	log.Approve(m)
-	amend.SetKeyPlan(m, manifest.KeyPlan{Coming: make([]manifest.ComingKey, manifest.MaxComingKeys)})
+	amend.SetKeyPlan(m, amend.KeyPlan{Coming: make([]manifest.ComingKey, manifest.MaxComingKeys)})
 	m.GatewayAccepted, m.TokenAccepted, m.Ledger = []manifest.GatewayKey{m.Gateway, m.Gateway}, []manifest.TokenKey{m.Token}, nil
 	for n := range uint32(5) {
 		m.Ledger = append(m.Ledger, manifest.LedgerEpoch{Kind: manifest.Tokens, Number: n, Shards: make([]uint16, 8)})

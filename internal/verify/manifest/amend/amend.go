@@ -14,15 +14,43 @@ import (
 	"larchmere.example/blindlot/internal/wire/codec"
 )
 
+// A KeyPlan says what will become of the gateway and token keys.
+type KeyPlan struct {
+	// Coming is as in manifest.KeyPlan, which is all that a phone reads.
+	Coming []manifest.ComingKey
+	// TokenKeyLife is how long each token key is meant to be in use, in whole seconds.
+	TokenKeyLife time.Duration
+	// RetireGateway and RetireToken say that the key in use will be replaced as soon
+	// as its promise has run out, and not at the end of its usual life.
+	RetireGateway, RetireToken bool
+}
+
+// The flags in the first byte of an encoded KeyPlan.
+const (
+	retireGateway = 1 << iota
+	retireToken
+)
+
+// KeyPlanOf returns a manifest's plan, which is zero if it has none that can be read.
+func KeyPlanOf(m *manifest.Manifest) KeyPlan {
+	s := cryptobyte.String(m.Extension(manifest.ExtensionKeyPlan))
+	var flags, tags uint8
+	var life, first uint32
+	if !s.ReadUint8(&flags) || !s.ReadUint32(&life) || !s.ReadUint32(&first) || !s.ReadUint8(&tags) || !s.Skip(int(tags)*len(manifest.KeyTag{})) {
+		return KeyPlan{}
+	}
+	return KeyPlan{m.KeyPlan().Coming, time.Duration(life) * time.Second, flags&retireGateway != 0, flags&retireToken != 0}
+}
+
 // SetKeyPlan replaces the manifest's plan. Its coming keys must be of consecutive
 // epochs, and at most MaxComingKeys.
-func SetKeyPlan(m *manifest.Manifest, plan manifest.KeyPlan) {
+func SetKeyPlan(m *manifest.Manifest, plan KeyPlan) {
 	var flags uint8
 	if plan.RetireGateway {
-		flags |= manifest.RetireGatewayFlag
+		flags |= retireGateway
 	}
 	if plan.RetireToken {
-		flags |= manifest.RetireTokenFlag
+		flags |= retireToken
 	}
 	var first uint32
 	if len(plan.Coming) > 0 {

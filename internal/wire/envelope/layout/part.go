@@ -44,9 +44,6 @@ type PartKey struct {
 	At uint32
 }
 
-// IsZero reports whether there is no part.
-func (k PartKey) IsZero() bool { return k == PartKey{} }
-
 func (k PartKey) append(dst []byte) []byte {
 	return binary.BigEndian.AppendUint32(append(append(dst, k.Key[:]...), k.ID[:]...), k.At)
 }

@@ -2,6 +2,7 @@
 package redeem
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"strings"
 
@@ -48,4 +49,25 @@ func ParseAuthorization(header string) (token.Token, error) {
 		break
 	}
 	return token.Token{}, problem.New(problem.TokenInvalid, "the authorization holds no token of type 2 in base64url")
+}
+
+var (
+	challengeDigest = sha256.Sum256([]byte(token.Challenge))
+	errSignature    = problem.New(problem.TokenInvalid, "the token's signature is wrong")
+)
+
+// Verify checks that t answers token.Challenge and is signed by key. Its errors are problem.TokenInvalid.
+func Verify(key *token.PublicKey, t token.Token) error {
+	if t.ChallengeDigest != challengeDigest {
+		return problem.New(problem.TokenInvalid, "the token answers another challenge")
+	}
+	return VerifySignature(key, &t)
+}
+
+// VerifySignature is Verify for a token that may answer any challenge.
+func VerifySignature(key *token.PublicKey, t *token.Token) error {
+	if n := key.Modulus(); t.KeyID != key.ID() || !n.Above(&t.Authenticator) || !t.EncodedIn(n.Pow65537(t.Authenticator)) {
+		return errSignature
+	}
+	return nil
 }
