@@ -20,7 +20,10 @@ const (
 )
 
 // These hold the check values of the ledger's digest keys, and the members of its shards.
-const ExtensionDigestChecks, ExtensionMembers ExtensionType = 17, 19
+const (
+	ExtensionDigestChecks ExtensionType = 17
+	ExtensionMembers      ExtensionType = 19
+)
 
 // ExtensionChips holds the Merkle root of each enrolment in force. Package enrolments writes it.
 const ExtensionChips ExtensionType = 37
