@@ -178,7 +178,11 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 	cleaned.Trace, _ = ctx.Value(TraceKey{}).(*call.Trace)
 	var named naming
 	if q.AnswerName != "" {
-		if named, err = c.lookUp(ctx, q.AnswerName, &cleaned); err != nil {
+		err = c.entrance.pass(ctx, func() (err error) {
+			named, err = c.lookUp(ctx, q.AnswerName, &cleaned)
+			return err
+		})
+		if err != nil {
 			return nil, call.Explain(call.StorageError(err), ctx.Err())
 		}
 	}
@@ -196,15 +200,21 @@ func (c *Client) begin(ctx context.Context, q Question, streamed bool) (*asking,
 
 	a := &asking{run: c.newRun(ctx), question: cleaned, cancel: cancel, over: make(chan struct{})}
 	a.wanted, a.forAnswer, a.content, a.pass, a.named = cleaned.Recall == nil, true, &a.question.Content, pass, named
-	heard := c.askings.heard(cleaned)
-	c.askings.Store(a, nil)
-	var claim *call.Update
-	c.with(func(now call.Time) { a.call, claim = c.device.Ask(now, a.run, spec, cleaned, heard) })
+	err = c.entrance.pass(ctx, func() error {
+		heard := c.askings.heard(cleaned)
+		c.askings.Store(a, nil)
+		var claim *call.Update
+		c.with(func(now call.Time) { a.call, claim = c.device.Ask(now, a.run, spec, cleaned, heard) })
+		return a.update(claim)
+	})
 	if t := cleaned.Trace; t != nil {
 		defer func() { t.Device += time.Since(began) }()
 	}
-	if err := a.update(claim); err != nil {
-		pass.leave()
+	if err != nil {
+		if pass.leave(); a.call == nil {
+			cancel()
+			return nil, err
+		}
 		return nil, a.end(err, call.Ending{})
 	}
 	if stock := a.Stock(); stock.Empty && stock.FirstContact && !stock.Spare {

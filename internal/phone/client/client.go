@@ -48,6 +48,7 @@ type Client struct {
 	network  network
 	askings  openQuestions
 	gates    gates
+	entrance entrance
 	evidence evidenceReview
 
 	refillersMu sync.Mutex
@@ -84,7 +85,7 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	c.network = network{config: cfg, given: opts.Transport, now: c.now}
 	c.device.Allow(cfg.regions)
 	_, c.device.NoHeartbeats = opts.Transport.(interface{ HearsNoHeartbeats() })
-	c.gates.open = map[gateKey]*gate{}
+	c.gates.open, c.entrance.places = map[gateKey]*gate{}, make(chan struct{}, maxEntering)
 	c.refillers = map[pool.Tag]*wallet.Refiller{}
 	return c, nil
 }

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -71,5 +72,44 @@ func TestANamedQuestionWaitsForTheStorageAsLongAsAnyOther(t *testing.T) {
 		p.opts.Storage = lateStorage{p.opts.Storage, time.Now().Add(13 * time.Second)}
 		p.restart()
 		askNamed(t, p.Client, "a", "q", "q")
+	})
+}
+
+// A slowDisk takes 40 ms for each use, one at a time.
+type slowDisk struct {
+	blindlot.Storage
+	turn chan struct{}
+}
+
+func (s slowDisk) Lock() error {
+	s.turn <- struct{}{}
+	time.Sleep(40 * time.Millisecond)
+	return nil
+}
+
+func (s slowDisk) Unlock() error {
+	<-s.turn
+	return nil
+}
+
+func TestABurstThatTheStorageNeedsMinutesForIsAnswered(t *testing.T) {
+	simulateChats(t, 4, func(t *testing.T, p *phone, _ *fabrictest.Fabric) {
+		const burst = 400
+		p.fillWalletWith(burst + 50)
+		p.opts.Storage = slowDisk{p.opts.Storage, make(chan struct{}, 1)}
+		p.restart()
+		errs := make(chan error, burst)
+		for i := range burst {
+			go func() { errs <- p.postChat(fmt.Sprint(i), chatOf("", fmt.Sprint("item ", i))) }()
+		}
+		failed := 0
+		for range burst {
+			if <-errs != nil {
+				failed++
+			}
+		}
+		if failed > 0 {
+			t.Errorf("%d of %d failed", failed, burst)
+		}
 	})
 }
