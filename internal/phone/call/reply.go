@@ -196,8 +196,8 @@ func (c *Call) judge(r *Request, result Result) question.Fault {
 		fault.Cause = question.Path
 	}
 	if slices.Contains([]question.Cause{question.Busy, question.Token, question.Shard, question.NotHeld}, fault.Cause) {
-		// A gateway says these only if the node has no answer. Only a copy that is still on its way can start one.
-		s.paying = slices.DeleteFunc(s.paying, func(other *Request) bool { return other == r || other.dropped })
+		// A gateway says these only if the node has no answer. But a copy that has won the token may be about to start one.
+		s.paying = slices.DeleteFunc(s.paying, func(other *Request) bool { return other == r || other.dropped || fault.Cause != question.Token })
 	}
 	s.useless = s.useless || s.inherited && fault.Spent && fault.Cause == question.NotHeld
 	if fault.Cause == question.Shard && !c.hasOtherShards(fault.Superseded) {

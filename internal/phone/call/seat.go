@@ -282,6 +282,9 @@ func (c *Call) hold(seating draw.Seating, kind DrawKind) {
 	}
 	if s.Recalled = first && c.question.Recall != nil; s.Recalled {
 		c.machine.Seated(s) // It becomes a turn of its chat only if it must be asked again, in restart.
+		if c.reroute(c.snapshot()); c.isLost(c.route.region.Name) {
+			c.machine.RegionLost()
+		}
 		return
 	}
 	c.question.Recall = nil

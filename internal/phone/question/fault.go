@@ -405,6 +405,7 @@ func (m *Machine) failHeld(now time.Time, f Facts, r *request, fault Fault) {
 		m.requests.shun(r.relay)
 		m.reason.note(fault)
 	default:
+		m.seat.leaving = false // The seat is in reach after all.
 		m.lose(fault, false)
 	}
 }

@@ -105,6 +105,9 @@ type seat struct {
 // troubled reports whether a gateway has failed to reach the seat, so that a new view may have it out.
 func (s *seat) troubled() bool { return s.lookedUp || s.strikes > 0 }
 
+// wouldMove reports whether only the wait for an answer keeps the question at the seat. A bar alone ends no answer that has begun.
+func (s *seat) wouldMove(f Facts) bool { return s.leaving || f.View.Bars && !s.held }
+
 type tokenState uint8
 
 const (
@@ -200,12 +203,14 @@ func (m *Machine) plan(now time.Time, f Facts) Action {
 	}
 }
 
-// expectsAnswer reports whether a message is worth waiting for. None is at a seat that the manifest has out,
-// once the question is leaving it, or has waited in vain for its first chunk.
+// expectsAnswer reports whether a message is worth waiting for. None is once the question may leave its seat, having waited in vain
+// for an answer that the node may hold. If the node can hold none, no older copy is at a seat that the manifest has out.
 func (m *Machine) expectsAnswer(now time.Time, f Facts) bool {
 	underWay := m.requests.alive(Message) || m.behindPart() && m.requests.has(Message)
-	inVain := !m.seat.held && !f.Paid.IsZero() && !now.Before(m.lostAt(f))
-	return underWay && (!f.View.Bars || !m.seat.leaving && !inVain)
+	if lost := m.lostAt(f); !lost.IsZero() {
+		return underWay && (now.Before(lost) || !m.seat.wouldMove(f))
+	}
+	return underWay && (!m.seat.leaving || !f.View.Bars)
 }
 
 // obeyGate ends the uploads that may not go on, and reports whether that has queued an action.

@@ -322,10 +322,36 @@ func TestARecallWithAShortDeadlineLeavesALostRegion(t *testing.T) {
 		first := askNamed(t, p.Client, "a", "q", "q")
 		p.failRegion(0, hang)
 		p.answer("a new question")
+		p.failRegion(0, func(req *http.Request) (*http.Response, error) { // These signs would make it slow to find the region lost anew.
+			heartbeat(req, 1000)
+			return hang(req)
+		})
 		ctx, cancel := context.WithTimeout(blindlot.WithAnswer(t.Context(), "a"), 5*time.Second)
 		defer cancel()
 		if a, err := p.Ask(ctx, []byte("q")); err != nil || a.Pool == first.Pool {
 			t.Errorf("got %+v and %v", a, err)
 		}
+	})
+}
+
+// The first copy goes to a dead relay. The seat's own word that it is busy shows that it holds no answer.
+func TestASilentCopyDoesNotKeepAQuestionAtABusySeat(t *testing.T) {
+	simulate(t, func(t *testing.T, p *phone, f *fabrictest.Fabric) {
+		p.prepare()
+		busy := p.state().Draws.Held.Seat
+		f.Gateway = func(r fabrictest.Request) error {
+			if r.Seat == busy {
+				return problem.Busy
+			}
+			return nil
+		}
+		var messages atomic.Int32
+		p.intercept(func(req *http.Request) (*http.Response, error) {
+			if isMessage(req) && messages.Add(1) == 1 && receive(req) == nil {
+				return hang(req)
+			}
+			return nil, nil
+		})
+		within(t, time.Second, func() { p.answer("q") })
 	})
 }
