@@ -66,6 +66,22 @@ func TestChart(t *testing.T) {
 			timeout 120 deploy/helm/restart.sh "$NS"`)
 		s.checkPods("next")
 	})
+	s.whileAsking("restart servers that run and are not ready", func() {
+		// While no successor can start, the second must keep its pod, which alone has the annotation.
+		out := s.as("relays", `kubectl -n "$NS" annotate pod relay-2-0 relay-3-0 `+failProbes+`=yes
+			kubectl -n "$NS" wait --for=condition=Ready=false pod relay-2-0 relay-3-0
+			kubectl cordon $(kubectl get nodes -o name)
+			timeout 10 deploy/helm/restart.sh "$NS" relay-2 relay-3 || true
+			kubectl -n "$NS" get pod relay-3-0 -o jsonpath='kept={.metadata.annotations.`+failProbes+`}'
+			kubectl uncordon $(kubectl get nodes -o name)
+			timeout 120 deploy/helm/restart.sh "$NS" relay-2 relay-3`)
+		if !strings.Contains(out, "kept=yes") {
+			s.Errorf("two running servers of a group were stopped together:\n%s", out)
+		}
+		if out, err := s.tryAs("relays", `deploy/helm/restart.sh mistyped`); err == nil {
+			s.Errorf("restart.sh succeeded in a namespace with no machines: %s", out)
+		}
+	})
 	s.whileAsking("lose a disk", func() {
 		s.as("operator", `kubectl -n "$NS" delete pvc/ledger-0b-generation-0 pod/ledger-0b-0; `+start)
 		// The budget holds this back until the empty replica has caught up.
