@@ -53,6 +53,7 @@
 //     and six more for each that comes up.
 //   - Over a fifth of the fleet is lost meanwhile: the rollout pauses, and calls the draining seats back. It resumes
 //     when the lost ones return, or when you hold them out.
+//   - The approval expires: the rollout pauses, and blames no seat, until it is renewed.
 //   - A seat or its platform is silent: the rollout ends without it, and moves it when it returns. A rollback cancels
 //     that move.
 //
@@ -61,7 +62,7 @@
 // New seats get the fleet's release, and release publish keeps its configuration. A rollout's release takes its place
 // when the rollout is done, if more seats in service or off shift have it than any other. By the same count, so does a
 // rollback's release if another rollout overtakes it, and any rollout's if a trial does. A trial on a few seats changes
-// nothing.
+// nothing. It is a rollout that excepts at least half of its pool, and no seat that is added or approved later joins it.
 //
 // The fleet has settled when its seats all have one release, but for a minority that a finished rollout has named as
 // failed or still to move. A rollback goes to the release on which it had settled when the latest rollout was ordered.

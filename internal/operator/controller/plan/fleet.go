@@ -341,7 +341,7 @@ func (f *Fleet) Sick(s Seat, h health.Seat) bool {
 		h.Silent && !f.RequoteBy.IsZero() && f.Date.Add(-h.Quiet).Before(f.RequoteBy)
 }
 
-// VoidQuotes notes a new trust root, under which phones may refuse the quotes made so far. Only a platform
+// VoidQuotes notes a new trust root or stricter terms for hardware, under which phones may refuse the quotes made so far. Only a platform
 // can quote again, so a seat is sick if its platform is silent now, or falls silent before it has surely heard.
 func (f *Fleet) VoidQuotes() { f.RequoteBy = f.Date.Add(3 * api.LongestInterval) }
 

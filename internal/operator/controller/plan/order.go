@@ -33,6 +33,10 @@ type Rollout struct {
 	Reason string    `json:"reason,omitempty"`
 	// Terms is nil if a leader of the first two releases stored the rollout. It is never changed in place.
 	Terms *Terms `json:"terms,omitempty"`
+	// Trial says that the order left at least half of its pool as it was, so that it is for its other seats alone.
+	// Joined are the seats that a trial also leaves as they are, since they were not in the pool's roster at the order.
+	Trial  bool            `json:"trial,omitempty"`
+	Joined manifest.Roster `json:"joined,omitzero"`
 }
 
 // Terms are the rest of the order that began a rollout.
@@ -49,7 +53,7 @@ func (r *Rollout) terms() Terms  { return *cmp.Or(r.Terms, &Terms{}) }
 
 func (r *Rollout) excepts(seat attest.Seat) bool {
 	_, found := slices.BinarySearch(r.terms().Except, seat)
-	return found
+	return found || r.Joined.Has(seat)
 }
 
 func (r *Rollout) turnOf(s Seat) time.Time {
@@ -109,9 +113,10 @@ func (f *Fleet) turnFrom(latest *Rollout) {
 // begin makes r the latest rollout. It returns how many sound seats wait for their turn, and whether a sick one in service does.
 func (p *step) begin(r *Rollout, again bool) (queued int, mends bool) {
 	p.Rollout = r
-	except, byZone := manifest.NewRoster(r.Terms.Except...), map[string][]int{}
+	p.confineTrial(r)
+	byZone := map[string][]int{}
 	for i := range p.Seats {
-		p.enlist(i, except.Has(p.number(i)), again)
+		p.enlist(i, r.excepts(p.number(i)), again)
 		switch {
 		case p.Seats[i].Move != waiting:
 		case p.sound(i):
@@ -128,6 +133,26 @@ func (p *step) begin(r *Rollout, again bool) (queued int, mends bool) {
 		r.Most = 1 + (len(p.Seats)-1)/r.Terms.Waves
 	}
 	return len(queue), mends
+}
+
+// confineTrial finds out whether r is a trial, and then keeps it from the seats that have yet to be approved.
+func (f *Fleet) confineTrial(r *Rollout) {
+	var tried, left int
+	var outside []attest.Seat
+	for i, s := range f.Seats {
+		switch n := f.number(i); {
+		case s.Hold == api.Retire:
+		case r.excepts(n):
+			left++
+		case f.InRoster(i) || f.pool.Has(n):
+			tried++
+		default:
+			outside = append(outside, n)
+		}
+	}
+	if r.Trial = !r.Terms.Back && tried > 0 && tried <= left; r.Trial {
+		r.Joined = manifest.NewRoster(outside...)
+	}
 }
 
 func (f *Fleet) checkOrder(order api.Rollout, target ReleaseID) error {

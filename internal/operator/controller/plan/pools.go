@@ -144,7 +144,7 @@ func (f *Fleet) Parts() []Part {
 		part := &Fleet{Releases: f.Releases, Clock: f.Clock, Date: f.Date, RequoteBy: f.RequoteBy, numbers: members[c.Name]}
 		part.setCourse(c)
 		if p := parts[i].Pool; f.Approval != nil {
-			part.Approval = &manifest.Approval{Serial: f.Approval.Serial, Roster: p.Roster, Releases: p.Releases}
+			part.Approval = &manifest.Approval{Serial: f.Approval.Serial, Expiry: f.Approval.Expiry, Roster: p.Roster, Releases: p.Releases}
 			part.pool, part.hasShifts = p.Roster, p.Shifts != nil
 		}
 		part.Seats = make([]Seat, len(part.numbers))

@@ -79,6 +79,11 @@ func (p *step) judgeRollout() {
 	switch {
 	case r == nil, r.Phase == api.Done && p.count(func(s Seat) bool { return s.behind() || s.Proving }) == 0:
 		return
+	case p.lapsed():
+		if r.active() {
+			r.Phase, r.Reason = api.Paused, "the approval has expired, and platforms launch nothing until it is renewed"
+		}
+		return
 	case r.active() && p.outage():
 		p.pause()
 		return
@@ -105,11 +110,26 @@ func (p *step) judgeRollout() {
 		p.halt(fmt.Sprintf("%d of the %d seats that were given the release have been lost%s", c.bad+c.vanished, c.bad+c.vanished+c.good, cause))
 	case c.busy() || c.slow > 0 && c.wanted >= c.good || p.picture.Partial:
 		r.Phase, r.Reason = api.Running, ""
-	case c.good == 0:
+	case c.good == 0 && !p.trialSleeps():
 		p.halt("no seat came up on the release")
 	default:
 		p.finish()
 	}
+}
+
+// trialSleeps reports whether each seat of a trial is off shift and stopped, so that none has had a chance to come up.
+func (p *step) trialSleeps() bool {
+	for i, s := range p.Seats {
+		if s.Move != staying && (!s.behind() || !p.asleep(i) || p.health(i).Heard) {
+			return false
+		}
+	}
+	return p.Rollout.Trial && p.count(Seat.behind) > 0
+}
+
+// lapsed reports whether the approval has expired. Platforms then launch nothing, which is no fault of a seat or a release.
+func (f *Fleet) lapsed() bool {
+	return f.Approval != nil && !f.Approval.Expiry.IsZero() && !f.Date.Before(f.Approval.Expiry)
 }
 
 // damning reports whether the release has failed too often to go on. One failure is enough only if no other seat can try.

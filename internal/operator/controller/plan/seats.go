@@ -61,15 +61,19 @@ func (f *Fleet) SetSeats(order api.SeatOrder, picture *health.Picture, floor int
 	return nil
 }
 
-// joined returns a seat as it joins its pool, and any rollout that is under way there.
+// joined returns a seat as it joins its pool, and any rollout that is under way there. A trial notes that it leaves the seat out.
 func (f *Fleet) joined(n attest.Seat, s Seat) Seat {
 	c := f.courseOf(n)
 	s = Seat{State: s.State, Release: s.Release, Hold: s.Hold, Since: s.Since, Strikes: s.Strikes}
 	if s.State == manifest.Out {
 		s.Release = cmp.Or(c.Current, s.Release)
 	}
-	switch r := c.Rollout; {
-	case r.active() && !slices.Contains(r.terms().Except, n):
+	r := c.Rollout
+	if r.active() && r.Trial {
+		r.Joined = r.Joined.With(manifest.NewRoster(n))
+	}
+	switch {
+	case r.active() && !r.excepts(n):
 		s.Move, s.Was, s.Excused = waiting, s.Release, true
 		if r.Target == s.Release { // it has the release, and has yet to serve it
 			s.Move, s.Broken = restarting, true

@@ -36,7 +36,7 @@ var releaseD = attest.Measurement{'D'}
 //  8. Dead seats leave down to the floor, however many they are, while a leader hears gateways of two zones.
 func TestSimulation(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{368, 638, 3171, 3895, 5748, 9467, 9509, 11703, 13650, 14059, 500525, 501640, 503967, 700993, 701270, 27011343, 27013307, 41001357} // each has shown a bug that no earlier one does
+	seeds := []uint64{368, 638, 3171, 3895, 5748, 9467, 9509, 11703, 13650, 14059, 500525, 501640, 503967, 700993, 701270, 27011343, 27013307, 41001357, 81000787} // each has shown a bug that no earlier one does
 	for seed := range uint64(*schedules) {
 		seeds = append(seeds, *firstSeed+seed)
 	}

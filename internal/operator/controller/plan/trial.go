@@ -63,7 +63,7 @@ func (p *step) timeDownload(i int) {
 // It is first called in the step after the order, by when the order is logged and platforms can know of it.
 func (p *step) timeLaunch(i int) {
 	switch s, h := &p.Seats[i], p.health(i); {
-	case h.Heard && (p.fetching(i) || h.Finishing), !h.Heard && h.For >= p.Prove && (s.Excused || p.picture.Deaf):
+	case p.lapsed(), h.Heard && (p.fetching(i) || h.Finishing), !h.Heard && h.For >= p.Prove && (s.Excused || p.picture.Deaf):
 		s.Able = 0
 	case p.well(i) && p.live < p.Floor: // it waits for enough others to fill the floor
 		s.Able = 0

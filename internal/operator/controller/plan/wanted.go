@@ -80,6 +80,6 @@ func (r *Rollout) order() memo.RolloutOrder {
 	return memo.RolloutOrder{
 		Target: memo.Release(r.Target), From: memo.Release(r.wayBack()), Outcome: memo.Outcome(max(slices.Index(phases, r.Phase), 0)),
 		Back: r.Terms.Back, Force: r.Terms.Force, Start: r.Start.UnixNano(),
-		Over: r.Over, Period: r.Period, Waves: uint64(r.Terms.Waves), Except: manifest.NewRoster(r.Terms.Except...),
+		Over: r.Over, Period: r.Period, Waves: uint64(r.Terms.Waves), Except: manifest.NewRoster(r.Terms.Except...).With(r.Joined),
 	}
 }

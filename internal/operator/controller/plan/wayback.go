@@ -65,6 +65,8 @@ func (f *Fleet) checkWayBack(cameFrom func(seat int) ReleaseID) {
 	for i, s := range f.Seats {
 		switch {
 		case !f.inService(i):
+		case s.Release == r.Target && cameFrom(i) == 0 && r.excepts(f.number(i)) && r.From != 0 && f.Releases[r.From-1].Revoked:
+			// The revocation moved it, and noted no origin. A rollback is refused either way, and should say why.
 		case s.Release == r.Target:
 			origins = append(origins, cameFrom(i))
 		default:
