@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/enrolments"
 	"larchmere.example/blindlot/internal/verify/manifest/homes"
 	"larchmere.example/blindlot/internal/verify/manifest/ledgerterms"
 	"larchmere.example/blindlot/internal/verify/manifest/memo"
@@ -26,7 +27,8 @@ type InForce struct {
 	// Homes has the shards of each open epoch, by region.
 	Homes []homes.Home
 	// Serving are the seats that are live or draining, and Approved those in any pool's roster. Retired are out for good.
-	Serving, Approved, Retired manifest.Roster
+	// Enrolled have their chips in the log, and may still wait for their approval.
+	Serving, Approved, Retired, Enrolled manifest.Roster
 }
 
 // InForceAt returns what a view says.
@@ -42,7 +44,7 @@ func InForceAt(s *view.Snapshot) (InForce, error) {
 			serving = append(serving, attest.Seat(seat))
 		}
 	}
-	f.Serving, f.Retired = manifest.NewRoster(serving...), memo.Retired(m)
+	f.Serving, f.Retired, f.Enrolled = manifest.NewRoster(serving...), memo.Retired(m), enrolments.In(m).Seats()
 	if m.Approval == nil {
 		return f, nil
 	}

@@ -83,6 +83,9 @@ func TestABackupCertifiesNoSeatAgain(t *testing.T) {
 		refuses(t, backup, "seat 3 is approved or in service", func() error { return Machines(backup, small(), Hardware, fleetOf(fleet)) })
 		must(t, Machines(f, small(), Hardware, fleetOf(fleet)))
 	}
+	waiting := fleetOf(InForce{Enrolled: manifest.FirstSeats(4)})
+	refuses(t, backup, "the log names a chip for seat 3", func() error { return Machines(backup, small(), Hardware, waiting) })
+	must(t, Machines(f, small(), Hardware, waiting))
 }
 
 func TestATopologyThatLacksAShardInUseIsRefused(t *testing.T) {

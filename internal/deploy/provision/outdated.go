@@ -111,6 +111,11 @@ func (j *job) checkSeats(fleet InForce) {
 			j.check(fmt.Errorf(`nothing was changed, since the topology lacks seat %d, which is approved or in service. Use the newest. To remove its platform, run "seat retire" first`, seat))
 		}
 	}
+	for _, seat := range fleet.Enrolled.Without(fleet.Retired).Seats() {
+		if _, found := certified[seat]; !found {
+			j.check(fmt.Errorf("%s: the log names a chip for seat %d, and %s lacks that seat", restoreNewer, seat, publicFile(Hardware, seatsFile)))
+		}
+	}
 	for _, seat := range known {
 		if _, found := certified[seat]; !found {
 			j.check(fmt.Errorf("%s: seat %d is approved or in service, and %s lacks it. If it was never certified, drop it from the approval until it is",

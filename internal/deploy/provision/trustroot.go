@@ -28,6 +28,9 @@ const developmentAccountLife = 10 * 365 * 24 * time.Hour
 func (j *job) trustRoot() {
 	path := publicFile(App, trustRootFile)
 	root, shipped := j.wantedRoot(), j.record(trustRootFile)
+	if !j.checkWitnessMix(shipped == nil || j.opts.NewTrustRoot) {
+		return
+	}
 	if shipped == nil {
 		drafting.SetMinApprovalSerial(root, 1) // so that platforms launch nothing before the first approval
 		drafting.DemandLoggedChips(root)
@@ -61,6 +64,16 @@ func (j *job) trustRoot() {
 	} else if j.development {
 		j.markDevelopment(deviceFile)
 	}
+}
+
+// checkWitnessMix refuses a new fleet that one witness's stop would halt. A running one must still be able to renew and to mend that, so it gets a note.
+func (j *job) checkWitnessMix(isNew bool) bool {
+	err := j.topology.CheckWitnessMix()
+	if err != nil && !isNew {
+		j.note(err.Error())
+		return true
+	}
+	return j.check(err)
 }
 
 // propose writes the proposal if the topology has changed. An earlier proposal

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"larchmere.example/blindlot/internal/audit/witness"
@@ -36,4 +37,21 @@ func TestAWitnessOnOtherSoftwareKeepsTheLogsFirstKey(t *testing.T) {
 	if len(ours.Peers) != 6 {
 		t.Errorf("a witness has %d peers", len(ours.Peers))
 	}
+}
+
+func TestANewFleetBearsTheLossOfAnyWitness(t *testing.T) {
+	mixed := func(ours string) *topology.Topology {
+		top := small()
+		for i, m := range top.Machines {
+			top.Machines[i].OtherSoftware = m.Role == "witness" && m.Name > "witness-"+ours
+		}
+		return top
+	}
+	if err := All(Folder(t.TempDir()), mixed("3"), Options{}); err == nil || !strings.Contains(err.Error(), "have at least 4") {
+		t.Errorf("with three witnesses of ours: %v", err)
+	}
+	running := Folder(t.TempDir())
+	must(t, All(running, mixed("4"), Options{}))
+	must(t, mixed("3").Validate())
+	must(t, All(running, mixed("3"), Options{}))
 }

@@ -85,6 +85,19 @@ func (t *Topology) Validate() error {
 	return nil
 }
 
+// CheckWitnessMix reports witnesses on other software that leave too few on Blindlot's to bear the loss of one. Each of ours
+// deposits a checkpoint with two others of ours before it cosigns, and the rest are no quorum.
+// It is no part of Validate, since a fleet that runs with such a mix must still load its topology.
+func (t *Topology) CheckWitnessMix() error {
+	const least = 4
+	all := t.With(mtls.Witness)
+	ours := len(slices.DeleteFunc(slices.Clone(all), func(m Machine) bool { return m.OtherSoftware }))
+	if ours < least && ours < len(all) {
+		return fmt.Errorf(`key "other_software": with only %d witnesses on Blindlot's software, the log stops when one of them does; have at least %d`, ours, least)
+	}
+	return nil
+}
+
 func isHost(s string) bool { return net.ParseIP(s) != nil || hostName.MatchString(s) }
 
 func (m Machine) validate() error {
