@@ -142,7 +142,10 @@ func (s *clusterStatus) judge(now time.Time) {
 	}
 	s.note(s.Fleet.FleetUnheard, "most seats cannot be heard")
 	s.note(s.Fleet.Pools == nil && s.Fleet.Live < max(s.Fleet.Floor, 1), "too few seats are live for phones to ask")
+	// Dead seats stay listed as far as the floor needs them, so the count of live ones never shows a dead pool.
+	s.note(s.Fleet.Pools == nil && 2*len(s.Fleet.Failing) > s.Fleet.Live, "most live seats are unwell")
 	for _, p := range s.Fleet.Pools {
+		s.note(!p.Closed && 2*p.Failing > p.Live, "most live seats of pool %s are unwell", p.Name)
 		s.note(p.Closed, "pool %s is closed", p.Name)
 		s.note(!p.Closed && p.Live < p.Floor, "too few seats of pool %s are live for phones to ask", p.Name)
 		s.note(!p.Closed && p.Unheard, "most seats of pool %s cannot be heard", p.Name)

@@ -10,6 +10,7 @@ import (
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/server/mtls"
+	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
@@ -55,6 +56,11 @@ func TestStatusNamesWhatStopsQuestions(t *testing.T) {
 		"a pool under its floor": {func(s *clusterStatus) {
 			s.Fleet.Pools = []api.PoolStatus{{Pool: pool.Pool{Name: "a"}, Live: 2, Floor: 2}, {Pool: pool.Pool{Name: "b"}, Floor: 1}}
 		}, []string{"too few seats of pool b are live for phones to ask"}, nil},
+		"one seat to draw around":   {change: func(s *clusterStatus) { s.Fleet.Failing = []attest.Seat{0} }},
+		"dead seats fill the floor": {func(s *clusterStatus) { s.Fleet.Failing = []attest.Seat{0, 1} }, []string{"most live seats are unwell"}, nil},
+		"or a pool's": {func(s *clusterStatus) {
+			s.Fleet.Pools = []api.PoolStatus{{Pool: pool.Pool{Name: "a"}, Live: 4, Floor: 4, Failing: 1}, {Pool: pool.Pool{Name: "b"}, Live: 2, Floor: 2, Failing: 2}}
+		}, []string{"most live seats of pool b are unwell"}, nil},
 		"no approval left": {func(s *clusterStatus) { s.Approval.Expiry = now }, []string{"by this machine's clock, the approval has run out"}, nil},
 		"no ledger":        {func(s *clusterStatus) { s.Ledger = make([]ledgerReplica, 3) }, []string{"no ledger shard shows a quorum that accepts tokens"}, nil},
 		"no controller":    {func(s *clusterStatus) { s.Fleet = nil }, []string{"no controller answered, so cannot tell whether seats are live"}, nil},
