@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -94,6 +95,8 @@ func TestAFleetOfChipsIsEnrolledPatchedAndAudited(t *testing.T) {
 	f.awaitCause(3, "old-patch")
 	f.awaitLive(4)
 	phone.ask()
+	stricter := slices.Concat(draft[:8], []string{"--add-image", "tdx:" + strings.Repeat("00", 48), "--drop-image", strings.Fields(terms)[1]})
+	awaitResult(t, 1, "seats 3: not live, so not checked", stricter...)
 	f.editMachine(3, patch)
 	f.awaitLive(5)
 

@@ -5,13 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/verify/attest"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/pool"
+	"larchmere.example/blindlot/internal/verify/trustroot"
+	"larchmere.example/blindlot/internal/verify/trustroot/rootfile"
 	"larchmere.example/blindlot/internal/wire/problem"
 	"larchmere.example/blindlot/internal/wire/token"
 	"larchmere.example/blindlot/internal/wire/token/issuing"
@@ -89,6 +93,15 @@ func TestAFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) {
 
 	both, only := f.phoneIn("us", "eu"), f.phoneIn("us")
 	eventually(t, func() error { return errors.Join(both.askIn("us"), only.askIn("us")) })
+	root := must(rootfile.Load(writeTemp(t, []byte(succeed(t, "trust-root", "show", "--config", f.Device())))))
+	draft := func() result {
+		return run("trust-root", "draft", "--config", f.Device(), "--from", writeTemp(t, must(json.Marshal(root))), "--out", filepath.Join(t.TempDir(), "proposal.json"))
+	}
+	sound, us := root.Extensions[trustroot.KeyRegions], root.Regions()[1]
+	us.Relays = us.Issuers // which serve no views
+	drafting.SetRegions(root, must(json.Marshal([]trustroot.Region{{Name: "eu"}, us})))
+	wantFailure(t, draft(), 1, `region "us"`)
+	drafting.SetRegions(root, sound)
 	f.kill("platform-2")
 	eventually(t, func() error { return unless(f.status().Pools[1].Closed, "the dead pool is open") })
 	eventually(t, func() error { return both.askIn("eu") })
@@ -97,6 +110,9 @@ func TestAFleetGainsARegionAndAcceptsEachTokenOnce(t *testing.T) {
 
 	f.kill(f.serversIn("us", mtls.Relay, mtls.Gateway, mtls.Issuer, mtls.Ledger, mtls.Platform)...)
 	ok(t, both.askIn("eu"))
+	if r := draft(); r.code != 0 {
+		t.Errorf("a region that is down holds up a root that leaves it as it is: %+v", r)
+	}
 	if only.askIn("eu") == nil {
 		t.Error("a question left its region")
 	}

@@ -233,8 +233,8 @@ func (e *poolEdit) apply(next *pool.Pool, logged []attest.Measurement) error {
 	if strangers := e.dropSeats.Without(next.Roster); strangers.Len() > 0 {
 		return fmt.Errorf("--drop-seats: the roster does not have %s", strangers)
 	}
-	next.Roster, next.LeastLive = next.Roster.Without(e.dropSeats).With(e.addSeats), cmp.Or(e.leastLive, next.LeastLive)
-	next.Region = cmp.Or(e.region, next.Region)
+	drafting.SetRoster(next, next.Roster.Without(e.dropSeats).With(e.addSeats))
+	next.LeastLive, next.Region = cmp.Or(e.leastLive, next.LeastLive), cmp.Or(e.region, next.Region)
 	if e.models != nil {
 		next.Models = e.models
 	}

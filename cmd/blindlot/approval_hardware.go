@@ -15,6 +15,7 @@ import (
 	"larchmere.example/blindlot/internal/audit/collateral"
 	"larchmere.example/blindlot/internal/audit/monitor"
 	"larchmere.example/blindlot/internal/audit/survey"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
@@ -159,7 +160,11 @@ func (e *hardwareEdit) check(ctx context.Context, next *manifest.Approval, log *
 	}
 	var failing manifest.Roster
 	var lines []string
-	for _, p := range s.Run(ctx) {
+	problems := s.Run(ctx)
+	if unseen := s.Unseen(); unseen.Len() > 0 && drafting.TightensTerms(log.Manifest().Approval, next) {
+		problems = append(problems, survey.Problem{Seats: unseen, Err: errors.New("not live, so not checked against the stricter terms; if off shift, draft when the whole roster serves")})
+	}
+	for _, p := range problems {
 		failing, lines = failing.With(p.Seats), append(lines, p.String())
 	}
 	if failing.Without(e.despite).Len() == 0 {

@@ -115,7 +115,7 @@ func draftRoot(ctx context.Context, args []string) error {
 		return fmt.Errorf("%s: %w", *from, err)
 	}
 	if err := checkWayToViews(ctx, root, next); err != nil {
-		return fmt.Errorf("%s would strand installed apps, since none of its sources of views answers under its tls_roots:\n%w", *from, err)
+		return fmt.Errorf("%s would strand installed apps, since they could get no view under its relays, views and tls_roots:\n%w", *from, err)
 	}
 	if err := (drafting.Proposal{Successor: successor, Root: next}).Save(*out); err != nil {
 		return err
@@ -128,8 +128,33 @@ func draftRoot(ctx context.Context, args []string) error {
 func checkWayToViews(ctx context.Context, inForce, next *trustroot.Root) error {
 	phone := *inForce
 	phone.Relays, phone.Extensions, phone.TLSRoots = next.Relays, next.Extensions, next.TLSRoots
-	_, err := monitor.Newest(ctx, &phone)
-	return err
+	if _, err := monitor.Newest(ctx, &phone); err != nil {
+		return err
+	}
+	// An app may allow only one region. One that is new has no apps yet, and one that is down now must not hold up a root that leaves it as it is.
+	before := inForce.Regions()
+	for place, region := range next.Regions() {
+		if place > 0 { // The first region stays the same one under any name.
+			place = slices.IndexFunc(before, func(old trustroot.Region) bool { return old.Name == region.Name })
+		}
+		if place < 0 {
+			continue
+		}
+		same := slices.Equal(before[place].ViewSources(), region.ViewSources())
+		if same && next.TLSRoots == inForce.TLSRoots {
+			continue
+		}
+		_, err := monitor.Newest(ctx, drafting.WithOnlyViewsOf(*inForce, region, next.TLSRoots))
+		if err != nil && same {
+			if _, down := monitor.Newest(ctx, drafting.WithOnlyViewsOf(*inForce, region, inForce.TLSRoots)); down != nil {
+				continue
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("region %q: %w", region.Name, err)
+		}
+	}
+	return nil
 }
 
 // parseSigning returns the key and the file that a signing command names.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/pool"
 	"larchmere.example/blindlot/internal/verify/view"
 )
@@ -58,22 +60,41 @@ type result struct {
 	err     error
 }
 
+// seats returns the approval's pools, and for each the seats that can be asked: those that are live, and those that a draft adds.
+func (s Survey) seats() iter.Seq2[pool.Pool, manifest.Roster] {
+	table, _ := pool.TableOf(s.Approval) // Pools that cannot be read have no seats.
+	inForce, _ := pool.TableOf(s.Log.Manifest().Approval)
+	return func(yield func(pool.Pool, manifest.Roster) bool) {
+		for place, p := range table.Pools {
+			if place > 0 { // The first pool stays the same one under any name.
+				place = inForce.Pools.Index(p.Name)
+			}
+			var admitted manifest.Roster
+			if place >= 0 && place < len(inForce.Pools) {
+				admitted = inForce.Pools[place].Roster
+			}
+			live := manifest.NewRoster(slices.Collect(p.LiveSeats(s.Log.Manifest()))...)
+			if !yield(p, p.Roster.Without(admitted).With(live)) {
+				return
+			}
+		}
+	}
+}
+
+// Unseen returns the approval's seats that Run does not check, though they are neither held out nor retired, such as those off shift.
+func (s Survey) Unseen() (unseen manifest.Roster) {
+	for p, asked := range s.seats() {
+		unseen = unseen.With(p.Roster.Without(asked))
+	}
+	return unseen.Without(memo.OrdersOf(s.Log.Manifest()).Held).Without(memo.Retired(s.Log.Manifest()))
+}
+
 // Run checks each seat that is live under the approval, and each that a draft adds to a pool.
 func (s Survey) Run(ctx context.Context) []Problem {
 	const atOnce = 8
 	var results []result
-	table, _ := pool.TableOf(s.Approval) // Pools that cannot be read have no seats.
-	inForce, _ := pool.TableOf(s.Log.Manifest().Approval)
-	for place, p := range table.Pools {
-		if place > 0 { // The first pool stays the same one under any name.
-			place = inForce.Pools.Index(p.Name)
-		}
-		var admitted manifest.Roster
-		if place >= 0 && place < len(inForce.Pools) {
-			admitted = inForce.Pools[place].Roster
-		}
-		live := manifest.NewRoster(slices.Collect(p.LiveSeats(s.Log.Manifest()))...)
-		for _, seat := range p.Roster.Without(admitted).With(live).Seats() {
+	for p, asked := range s.seats() {
+		for _, seat := range asked.Seats() {
 			results = append(results, result{seat: seat, region: p.Region})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/memo"
 	"larchmere.example/blindlot/internal/verify/pool"
 )
 
@@ -88,6 +89,18 @@ func TestASurveyOfADraftChecksEachSeatThatChangesPools(t *testing.T) {
 	// Seat 7 is out too, but stays in the first pool, which has only gained a name.
 	got := Survey{Log: f.Snapshot(now), Fetch: fetch, Approval: &draft, Now: now}.Run(t.Context())
 	if len(got) != 1 || !errors.Is(got[0].Err, ErrNoBundle) || got[0].Seats.String() != "8" {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestASurveyNamesTheSeatsThatItCannotCheck(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	f := viewtest.NewFleet(12, now)
+	f.Log.Update(func(m *manifest.Manifest) {
+		m.Seats[9].State, m.Seats[10].State, m.Seats[11].State = manifest.Out, manifest.Out, manifest.Out
+		memo.SetRetired(m, 11)
+	})
+	if got := (Survey{Log: f.Snapshot(now), Approval: f.Log.Manifest().Approval}).Unseen(); got.String() != "9-10" {
 		t.Errorf("got %v", got)
 	}
 }

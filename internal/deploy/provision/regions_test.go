@@ -44,6 +44,31 @@ func TestANewRegionGetsItsOwnPeersAndAPlaceInTheNextTrustRoot(t *testing.T) {
 	}
 }
 
+func TestAProposalKeepsALaterRegionsViewsAndBoughtRelays(t *testing.T) {
+	f, _ := gainRegion(t)
+	first, err := rootfile.Load(f.Device())
+	must(t, err)
+	inForce, err := drafting.WantedRoot(first, f.Path(proposedRootFile))
+	must(t, err)
+	const bought = "https://relay.example/tenants/7"
+	us := inForce.Regions()[1]
+	us.Views = []string{"https://cdn.example/v1/view"}
+	for _, us.Relays = range [][]string{append(us.Relays, bought), {bought}} {
+		edited := *inForce
+		listed, err := json.Marshal([]trustroot.Region{{Name: "eu"}, us})
+		must(t, err)
+		drafting.SetRegions(&edited, listed)
+		if changes := drafting.Changes(inForce, &edited); changes != "extensions.regions" {
+			t.Errorf("the edit changes %s", changes)
+		}
+		next, err := drafting.WantedRoot(&edited, f.Path(proposedRootFile))
+		must(t, err)
+		if changes := drafting.Changes(&edited, next); changes != "nothing" {
+			t.Errorf("the proposal changes %s, and has the regions %+v", changes, next.Regions())
+		}
+	}
+}
+
 // gainRegion provisions a fleet with no regions, and adds "us" to its topology. The machines that it had are then in "eu".
 func gainRegion(t *testing.T) (Folder, *topology.Topology) {
 	f, top := provisioned(t)

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/operator/controller/plan"
 	"larchmere.example/blindlot/internal/verify/attest"
-	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/trials"
@@ -35,7 +36,7 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 		return effect, problem.New(problem.Malformed, "%v", err)
 	}
 	table, err := pool.TableOf(next)
-	terms, unreadable := next.Hardware()
+	_, unreadable := next.Hardware()
 	if err = cmp.Or(err, unreadable); err != nil {
 		return effect, problem.New(problem.Malformed, "%v", err)
 	}
@@ -67,10 +68,10 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 			return err
 		}
 		var effects []api.Effect
-		unfit, after := l.unfitSeats(terms), d.fleet.Clone()
-		for _, seat := range unfit.Seats() {
-			after.Seats[seat].Hold = api.Out
+		if d.root.Hardware && drafting.TightensTerms(prev, next) {
+			d.fleet.VoidQuotes()
 		}
+		unfit, after := l.withoutUnfit(d)
 		for i, p := range d.fleet.Approved() {
 			p = p.At(d.now)
 			fit := p
@@ -96,15 +97,21 @@ func (l *leader) approve(r *http.Request, order api.ApprovalOrder) (effect api.E
 	return effect, err
 }
 
-// unfitSeats returns those whose hardware, by their platforms' last word, does not meet some terms.
-func (l *leader) unfitSeats(terms evidence.Terms) manifest.Roster {
+// withoutUnfit returns the seats whose hardware, by their platforms' last word, does not meet the terms of a draft's approval,
+// and a copy of the fleet that holds them out.
+func (l *leader) withoutUnfit(d *draft) (manifest.Roster, *plan.Fleet) {
+	after, picture := d.fleet.Clone(), l.watch.picture.Load()
+	if !d.root.Hardware && !d.manifest.Approval.Has(manifest.AnnexHardware) {
+		return manifest.Roster{}, after
+	}
+	terms, _ := d.manifest.Approval.Hardware() // Terms that cannot be read accept no guest.
 	var unfit []attest.Seat
-	for i, h := range l.watch.picture.Load().Seats {
-		if h.Guest.Fails(terms) {
-			unfit = append(unfit, attest.Seat(i))
+	for i := range after.Seats {
+		if picture.Seat(i).Guest.Fails(terms) {
+			unfit, after.Seats[i].Hold = append(unfit, attest.Seat(i)), api.Out
 		}
 	}
-	return manifest.NewRoster(unfit...)
+	return manifest.NewRoster(unfit...), after
 }
 
 // followApproval tells the planner of the manifest's approval and the trust root's floor.

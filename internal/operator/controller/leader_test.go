@@ -78,12 +78,17 @@ func newBench(t testing.TB, seats int, wallClock func() time.Time, changes ...fu
 	for _, change := range changes {
 		change(m)
 	}
-	fleet := &plan.Fleet{Seats: make([]plan.Seat, seats)}
+	return benchOn(t, f, liveFleet(m), wallClock, m)
+}
+
+// liveFleet has each of a manifest's seats live on its first release.
+func liveFleet(m *manifest.Manifest) *plan.Fleet {
+	fleet := &plan.Fleet{Seats: make([]plan.Seat, len(m.Seats))}
 	fleet.Publish(plan.Release{Measurement: m.Releases[0]})
 	for i := range fleet.Seats {
 		fleet.Seats[i].State = manifest.Live
 	}
-	return benchOn(t, f, fleet, wallClock, m)
+	return fleet
 }
 
 // benchOn starts a leader on a stored fleet and a log of manifests.

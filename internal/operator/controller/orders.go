@@ -193,7 +193,27 @@ func (l *leader) publishRoot(r *http.Request, entry []byte) (logged api.Logged, 
 		d.root = next
 		amend.AddRoot(d.manifest, logged.Index, entry)
 		d.followLifetime(d.base.root)
-		return d.followApproval()
+		if err := d.followApproval(); err != nil {
+			return err
+		}
+		return l.checkFloorsUnderRoot(d)
 	})
 	return logged, err
+}
+
+// checkFloorsUnderRoot refuses a draft's new trust root if it breaks the floor of a coming shift, or if it begins
+// to demand hardware that too few seats have. A root cannot be called back, so no flag overrides this.
+func (l *leader) checkFloorsUnderRoot(d *draft) error {
+	unfit, after := l.withoutUnfit(d)
+	for i, p := range d.fleet.Approved() {
+		if breaches := after.LaterBreaches(d.base.fleet, i); breaches != nil {
+			return problem.New(problem.Conflict, "%s; nothing was changed", breaches[0].Breach())
+		}
+		p = p.At(d.now)
+		if fit := p.Roster.Without(unfit); d.root.Hardware && !d.base.root.Hardware && fit.Len() < p.Floor() {
+			return api.InPool(p.Name, problem.New(problem.Conflict,
+				"the hardware of seats %s does not meet the approval's terms, which leaves %d for a floor of %d; nothing was changed", p.Roster.Without(fit), fit.Len(), p.Floor()))
+		}
+	}
+	return nil
 }

@@ -33,7 +33,7 @@ func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapsh
 		return nil, nil, fmt.Errorf("%w: no hardware authority of trust root %d issued the seat's certificate: copy the platform's newest folder, and restart it", errUnfit, v.Root().Version)
 	}
 	if !v.Root().Hardware {
-		return key.Bundle(c.Certificate, q), nil, nil
+		return key.Bundle(c.Certificate, q), c.reportAhead(v, now), nil
 	}
 	if keep := max(attester.CosignaturesBesideProof, v.Root().WitnessQuorum); q.ChipProof != nil && len(q.Checkpoint.Cosignatures) > keep {
 		q.Checkpoint.Cosignatures = q.Checkpoint.Cosignatures[:keep]
@@ -54,6 +54,23 @@ func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapsh
 		err = fmt.Errorf("%w: %w", errUnfit, err)
 	}
 	return bundle, report, err
+}
+
+// reportAhead returns the chip's report while the approval has terms for hardware and the trust root does not demand it yet, or else nil.
+// It goes in no bundle. The controller needs it to refuse a root under which too few seats could serve.
+func (c SeatConfig) reportAhead(v *view.Snapshot, now time.Time) *evidence.Report {
+	if !c.Certificate.Chip.Valid() || !v.Manifest().Approval.Has(manifest.AnnexHardware) {
+		return nil
+	}
+	e, err := c.Report(c.Certificate.Chip.Kind, [64]byte{})
+	if err != nil {
+		return nil
+	}
+	report, err := evidence.Verify(v.Root().Vendors(), e.Report, e.Certificate, now)
+	if err != nil {
+		return nil
+	}
+	return report
 }
 
 // endsNode reports whether a failure to quote must end the seat's node. A chip that gives no report is asked again, while a bundle of the node's still serves.

@@ -134,3 +134,19 @@ func TestEachGPUAndSwitchMustMatchTheReferenceValues(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlatformReportsItsGuestBeforeTheRootDemandsHardware(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	f, path := viewtest.NewFleet(2, now), filepath.Join(t.TempDir(), "machine.json")
+	f.DemandHardware(evidence.SEVSNP)
+	f.Root.Hardware = false
+	unpatched := f.Machine(0)
+	unpatched.Patch--
+	if err := configfile.Save(path, unpatched); err != nil {
+		t.Fatal(err)
+	}
+	seat := SeatConfig{Certificate: f.Certificate(0), Config: chip.Config{SimulatedMachine: config.Path(path)}}
+	if _, report, err := seat.bundle(f.SeatKey(0), f.Quote(0, make([]byte, attest.MaxHPKEKeySize), now), f.Snapshot(now), now); report == nil || err != nil {
+		t.Errorf("got the report %v, and %v", report, err)
+	}
+}

@@ -1,6 +1,7 @@
 package drafting
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
@@ -8,10 +9,13 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
 
+	"larchmere.example/blindlot/internal/verify/evidence"
+	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 )
 
@@ -29,8 +33,16 @@ func Changes(a, b *trustroot.Root) string {
 			data, _ := json.Marshal(reflect.ValueOf(*r).FieldByIndex(field.Index).Interface()) // A root always encodes.
 			return string(data)
 		}
-		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "version" && value(a) != value(b) {
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "version" && name != "extensions" && value(a) != value(b) {
 			changed = append(changed, name)
+		}
+	}
+	keys := slices.Concat(slices.Collect(maps.Keys(a.Extensions)), slices.Collect(maps.Keys(b.Extensions)))
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
+		before, _ := json.Marshal(a.Extensions[key]) // This drops spaces. A root always encodes.
+		if after, _ := json.Marshal(b.Extensions[key]); !bytes.Equal(before, after) {
+			changed = append(changed, "extensions."+key)
 		}
 	}
 	return cmp.Or(strings.Join(changed, ", "), "nothing")
@@ -54,6 +66,16 @@ func CheckNoneRestored(lineage []*trustroot.Root, next *trustroot.Root) error {
 func MayVoidQuotes(r, next *trustroot.Root) bool {
 	return next.WitnessQuorum > r.WitnessQuorum || next.Hardware != r.Hardware || next.DemandsLoggedChips() != r.DemandsLoggedChips() ||
 		drops(r.Witnesses, next.Witnesses) || drops(r.HardwareAuthorities, next.HardwareAuthorities)
+}
+
+// TightensTerms reports whether phones may refuse under the approval next some hardware that they took under prev. Either may be nil.
+func TightensTerms(prev, next *manifest.Approval) bool {
+	before, _ := prev.Hardware() // Terms that cannot be read accept no guest.
+	after, _ := next.Hardware()
+	return drops(before.Images, after.Images) || slices.ContainsFunc(before.Floors, func(old evidence.Floor) bool {
+		i := after.FloorOf(old.Kind, old.Product)
+		return i < 0 || !old.Patch.AtLeast(after.Floors[i].Patch)
+	})
 }
 
 func drops[K comparable](before, after []K) bool {

@@ -83,3 +83,22 @@ func MarshalShifts(t pool.Table) []byte {
 	})
 	return b.BytesOrPanic()
 }
+
+// SetRoster gives a pool other seats. The hours in which its whole roster served keep that, so that added seats serve then too.
+func SetRoster(p *pool.Pool, roster manifest.Roster) {
+	if p.Shifts != nil {
+		shifts := &pool.Shifts{Drain: p.Shifts.Drain}
+		for _, run := range p.Shifts.Runs {
+			if run.Seats >= p.Roster.Len() {
+				run.Seats = max(run.Seats, roster.Len())
+			}
+			if last := len(shifts.Runs) - 1; last >= 0 && shifts.Runs[last].Seats == run.Seats {
+				shifts.Runs[last].Hours += run.Hours
+			} else {
+				shifts.Runs = append(shifts.Runs, run)
+			}
+		}
+		p.Shifts = shifts
+	}
+	p.Roster = roster
+}

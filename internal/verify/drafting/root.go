@@ -56,6 +56,7 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 	if next.RootKeys == nil {
 		next.RootKeys = r.RootKeys
 		keepOutsideAuthorities(&next, r)
+		keepOutsideServers(&next, r)
 	}
 	if next.RootThreshold == 0 {
 		next.RootThreshold = r.RootThreshold
@@ -67,6 +68,34 @@ func WantedRoot(r *trustroot.Root, path string) (*trustroot.Root, error) {
 	}
 	DemandLoggedChips(&next)
 	return &next, nil
+}
+
+// keepOutsideServers gives each later region of a topology's proposal the views and the bought relays that it has in r, since
+// no topology holds them. A region that has only bought relays gets none of the topology's.
+func keepOutsideServers(proposal, r *trustroot.Root) {
+	regions, inForce := proposal.Regions(), r.Regions()
+	if len(regions) == 1 || len(proposal.Extensions) > 1 {
+		return
+	}
+	regions[0] = trustroot.Region{Name: regions[0].Name}
+	for _, old := range inForce[1:] {
+		i := slices.IndexFunc(regions, func(in trustroot.Region) bool { return in.Name == old.Name })
+		if i < 1 || regions[i].Views != nil {
+			continue
+		}
+		own := old.FullRelays()
+		if len(own) == 0 {
+			regions[i].Relays = nil
+		}
+		for _, relay := range old.Relays {
+			if !slices.Contains(own, relay) && !slices.Contains(regions[i].Relays, relay) {
+				regions[i].Relays = append(regions[i].Relays, relay)
+			}
+		}
+		regions[i].Views = old.Views
+	}
+	listed, _ := json.Marshal(regions) // Strings always encode.
+	SetRegions(proposal, listed)
 }
 
 // keepOutsideAuthorities gives a topology's proposal those TLS authorities of r that are no party's, such as a
@@ -107,6 +136,15 @@ func checkMargin(r *trustroot.Root, next *trustroot.Root) error {
 		return fmt.Errorf(`key "witnesses": an old and a new quorum could share fewer than %d witnesses; add the new one in one version, and remove the old in the next`, want)
 	}
 	return nil
+}
+
+// WithOnlyViewsOf returns a copy of r whose only sources of views are those of a region, under some TLS authorities.
+func WithOnlyViewsOf(r trustroot.Root, region trustroot.Region, tlsRoots string) *trustroot.Root {
+	sources, _ := json.Marshal(region.ViewSources()) // Strings always encode.
+	r.Relays, r.TLSRoots = nil, tlsRoots
+	r.SetExtension(trustroot.KeyViews, string(sources))
+	delete(r.Extensions, trustroot.KeyRegions) // SetExtension has copied the map.
+	return &r
 }
 
 // SetMinApprovalSerial sets what MinApprovalSerial returns.

@@ -18,7 +18,7 @@ const (
 	KeyMinApprovalSerial = "min_approval_serial"
 	KeyPools             = "pools"
 	KeyLoggedChips       = "logged_chips"
-	keyViews             = "views"
+	KeyViews             = "views"
 )
 
 // Development reports whether r belongs to a development fleet, whose parties'
@@ -38,7 +38,7 @@ func (r *Root) DemandsPools() bool { return setting[bool](r, KeyPools) || r.Shif
 func (r *Root) DemandsLoggedChips() bool { return setting[bool](r, KeyLoggedChips) && r.Hardware }
 
 // Views returns the whole URLs that serve views, if r lists any apart from its relays.
-func (r *Root) Views() []string { return setting[[]string](r, keyViews) }
+func (r *Root) Views() []string { return setting[[]string](r, KeyViews) }
 
 // setting returns an extension's value, or zero if it is missing. Validate reports a wrong type.
 func setting[T any](r *Root, key string) T {
@@ -68,7 +68,7 @@ func (r *Root) validateExtensions() error {
 			return err
 		}
 	}
-	if urls, err := extension[[]string](r, keyViews); err != nil || urls != nil && !httpsURLs(urls) {
+	if urls, err := extension[[]string](r, KeyViews); err != nil || urls != nil && !httpsURLs(urls) {
 		return errors.New(`key "extensions.views": want one or more https URLs`)
 	}
 	_, err := extension[uint32](r, KeyMinApprovalSerial)

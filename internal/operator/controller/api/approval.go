@@ -286,7 +286,7 @@ func AddSeats(name string, seats []attest.Seat) Amendment {
 			return nil
 		}
 		return inPool(name, attest.Measurement{}, func(p *pool.Pool, _ Status) error {
-			p.Roster = p.Roster.With(joining)
+			drafting.SetRoster(p, p.Roster.With(joining))
 			return nil
 		})(next, status)
 	}
