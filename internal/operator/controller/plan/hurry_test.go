@@ -7,6 +7,7 @@ import (
 
 	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
+	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
 
@@ -87,4 +88,17 @@ func TestANewLeaderGoesOnWithAProof(t *testing.T) {
 	if took := w.until("it has moved", func() bool { return w.fleet.Progress().Moved > 0 }); took > 2*time.Second {
 		t.Errorf("the proof took %v more", took)
 	}
+}
+
+// Each seat drains in full, and three prove the release first, though it has just served.
+func TestKnownIssueAnUrgentRollbackRunsOverItsTime(t *testing.T) {
+	t.Parallel()
+	const over = 84 * time.Second
+	w := newSlowWorld(t, 63)
+	w.down = 7 * time.Second
+	w.rollout(api.Rollout{Release: releaseB})
+	w.await(api.Done)
+	w.rollout(api.Rollout{Release: releaseA, Back: true, Waves: 7, Over: config.Duration(over)})
+	took := w.until("all serve", func() bool { return w.liveOn(releaseA) == 63 })
+	known.Issue(t, took > over, "the rollback took %v of %v", took, over)
 }
