@@ -171,7 +171,8 @@ func (m *message) start(b *link.Batch) error {
 	a.awaitsPart = u.part() != envelope.PartKey{}
 	a.head.Status, a.changed.L = http.StatusOK, &a.mu
 	if a.resumable {
-		a.addField(layout.Opened(u.key.ID())) // The phone may seal the same secret to the seat's next node too.
+		id := u.key.ID()
+		a.addField(layout.EncodeField(layout.KeyField, id[:])) // The phone may seal the same secret to the seat's next node too.
 	}
 
 	// A resume can find the answer as soon as the table has it, and waits here until it has begun.

@@ -6,6 +6,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -78,9 +79,7 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	if opts.AccountToken == nil {
 		opts.AccountToken = func(context.Context) (string, error) { return cfg.account, nil }
 	}
-	if opts.Watcher == nil {
-		opts.Watcher = new(Watcher)
-	}
+	opts.Watcher = cmp.Or(opts.Watcher, new(Watcher))
 	c := &Client{config: cfg, opts: opts, device: call.NewDevice(cfg.root, call.Full{Shipped: cfg.root})}
 	c.network = network{config: cfg, given: opts.Transport, now: c.now}
 	c.device.Allow(cfg.regions)

@@ -13,7 +13,10 @@
 // docs/protocol/client.md gives the rules in words.
 package draw
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Unit is the price of one redraw. Each new chat earns 1.
@@ -256,8 +259,5 @@ func (s *State) draw(lot Lot, account PoolID, now time.Time) Pick {
 }
 
 func (s *State) latest(now time.Time) time.Time {
-	if now.Before(s.Clock) {
-		return s.Clock
-	}
-	return now
+	return slices.MaxFunc([]time.Time{now, s.Clock}, time.Time.Compare)
 }

@@ -164,12 +164,7 @@ func (t *Tie) inFlight(now time.Time) bool {
 	return !t.Started.IsZero() && now.Sub(t.Started) <= MaxFlight
 }
 
-func earliest(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
-}
+func earliest(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
 
 func (t *Tie) reseat(p Pick, moves uint8) {
 	p.Daily = t.Of == OfSender

@@ -10,6 +10,7 @@
 package question
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -126,9 +127,7 @@ type partState struct {
 
 // New returns the Machine of a call that begins now.
 func New(call Call, now time.Time) *Machine {
-	if call.MaxAttempts == 0 {
-		call.MaxAttempts = defaultAttempts
-	}
+	call.MaxAttempts = cmp.Or(call.MaxAttempts, defaultAttempts)
 	m := &Machine{call: call, wantView: call.NewView || call.Admission}
 	m.backOff.progress = now
 	return m

@@ -9,6 +9,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -136,12 +137,7 @@ func (t *Transport) targetOf(req *http.Request) (target, error) {
 	return target{host: req.URL.Hostname(), addr: addrOf(req.URL), proxy: proxy, relay: req.Header.Get(viewask.Field) != ""}, err
 }
 
-func addrOf(u *url.URL) string {
-	if u.Port() != "" {
-		return u.Host
-	}
-	return net.JoinHostPort(u.Hostname(), "443")
-}
+func addrOf(u *url.URL) string { return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443")) }
 
 // RoundTrip implements [http.RoundTripper] for requests that state their length. See [With] for its options, and [Unsent] for its errors.
 func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {

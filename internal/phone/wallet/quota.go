@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -27,12 +28,7 @@ func (e QuotaError) Unwrap() error { return e.Err }
 
 func dayOf(now time.Time) int64 { return now.Unix() / (24 * 60 * 60) }
 
-func quotaOf(known device.Quota) token.Quota {
-	if known.Daily == 0 {
-		return anyQuota
-	}
-	return token.Quota(known.Daily)
-}
+func quotaOf(known device.Quota) token.Quota { return cmp.Or(token.Quota(known.Daily), anyQuota) }
 
 // withoutRefused takes out of a need what issuers have already refused today under the manifest's key.
 // A question that finds no token still asks them, so a quota that has grown is soon noticed.

@@ -34,12 +34,7 @@ func (l List) Index(name string) int {
 
 // Of returns the place of the pool whose roster has a seat. A seat that is in no roster counts toward the first.
 func (l List) Of(seat attested.Seat) int {
-	for i := range l {
-		if l[i].Roster.Has(seat) {
-			return i
-		}
-	}
-	return 0
+	return max(slices.IndexFunc(l, func(p Pool) bool { return p.Roster.Has(seat) }), 0)
 }
 
 // Models returns each name that the pools answer to, once.

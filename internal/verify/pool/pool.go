@@ -131,10 +131,7 @@ func TagIn(nonce [32]byte) Tag {
 
 // Regions returns the names of the pools' regions, in the order of their first use.
 func (l List) Regions() (names []string) {
-	for _, p := range l {
-		if p.Region != "" && !slices.Contains(names, p.Region) {
-			names = append(names, p.Region)
-		}
-	}
-	return names
+	return each(l, func(p Pool) []string {
+		return slices.DeleteFunc([]string{p.Region}, func(name string) bool { return name == "" })
+	})
 }

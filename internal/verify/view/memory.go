@@ -3,8 +3,8 @@ package view
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -94,8 +94,7 @@ func (m Memory) Path(shipped *trustroot.Root) string {
 	if m.reaches(shipped) {
 		version = max(version, m.rootVersion)
 	}
-	return "/v1/view?size=" + strconv.FormatUint(m.checkpoint.Size, 10) +
-		"&root=" + strconv.FormatUint(uint64(version), 10)
+	return fmt.Sprintf("/v1/view?size=%d&root=%d", m.checkpoint.Size, version)
 }
 
 // Resume verifies the remembered view again, as of now.

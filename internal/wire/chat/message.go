@@ -250,12 +250,7 @@ func (r *Request) cleanMessages() error {
 	return nil
 }
 
-func (m *Message) parts() []Part {
-	if m.Content == nil {
-		return nil
-	}
-	return m.Content.Parts
-}
+func (m *Message) parts() []Part { return cmp.Or(m.Content, &Content{}).Parts }
 
 // numberNames replaces speakers' names, which are often accounts. A role with only one speaker needs no name at all.
 // Messages with no name are one speaker's.

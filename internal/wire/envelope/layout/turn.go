@@ -43,36 +43,33 @@ type Turn struct {
 
 // AppendFields appends the request's fields that say t.
 func (t Turn) AppendFields(dst framed.Fields) framed.Fields {
-	add := func(name string, value []byte) {
-		dst = append(dst, framed.Field{Name: name, Value: fieldEncoding.EncodeToString(value)})
-	}
 	if t.Chat != (Secret{}) {
-		add(ChatField, t.Chat[:])
+		dst = append(dst, EncodeField(ChatField, t.Chat[:]))
 	}
 	if t.Keep > 0 {
-		add(KeepField, binary.BigEndian.AppendUint32(nil, t.Keep))
+		dst = append(dst, EncodeField(KeepField, binary.BigEndian.AppendUint32(nil, t.Keep)))
 	}
 	if t.HistoryParts > 0 {
-		add(HistoryField, append(t.History[:], byte(t.HistoryParts)))
+		dst = append(dst, EncodeField(HistoryField, append(t.History[:], byte(t.HistoryParts))))
 	}
 	for _, part := range t.Parts {
-		add(PartField, part.append(nil))
+		dst = append(dst, EncodeField(PartField, part.append(nil)))
 	}
 	return dst
 }
 
 // Linger returns the field which asks that the answer go on for so long without a reader.
 func Linger(d time.Duration) framed.Field {
-	return framed.Field{Name: LingerField, Value: fieldEncoding.EncodeToString([]byte{byte(d / time.Second)})}
-}
-
-// Opened returns the KeyField for a key's ID.
-func Opened(key [8]byte) framed.Field {
-	return framed.Field{Name: KeyField, Value: fieldEncoding.EncodeToString(key[:])}
+	return EncodeField(LingerField, []byte{byte(d / time.Second)})
 }
 
 // Named is the field which asks that the answer be kept for timing.NamedLife. The name itself stays on the device.
 var Named = framed.Field{Name: FieldPrefix + "named", Value: "AQ"}
+
+// EncodeField returns the field with that name and value.
+func EncodeField(name string, value []byte) framed.Field {
+	return framed.Field{Name: name, Value: fieldEncoding.EncodeToString(value)}
+}
 
 // DecodeField returns nil for a value that is not base64url.
 func DecodeField(value string) []byte {
