@@ -67,7 +67,7 @@ func (c *Call) Cancel() { c.cancel() }
 // Refill is the client's Refill, as a call that can be cancelled.
 func (c *Call) Refill() error {
 	defer c.cancel()
-	return c.client.Refill(c.ctx)
+	return c.client.RefillFor(c.ctx, "")
 }
 
 // An Answer says that an answer came whole, and where from.

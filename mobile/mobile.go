@@ -74,7 +74,7 @@ func NewClient(config []byte, storage Storage, account Account) (*Client, error)
 }
 
 // Prepare gets ready for a question. Call it while the user types. It returns at once.
-func (c *Client) Prepare() { c.client.Prepare(context.Background()) }
+func (c *Client) Prepare() { c.client.PrepareDraft(context.Background(), client.Question{}) }
 
 // PrepareChat is Prepare for the draft of a chat request that holds a photo. It uploads the photo while the user types,
 // under a key that stays on the device unless the question is then asked. It returns at once.
@@ -98,7 +98,7 @@ func (c *Client) Development() bool { return c.development }
 func (c *Client) NetworkChanged() { c.client.NetworkChanged() }
 
 // Refill fetches tokens unless the wallet holds a whole batch. Call it from a background job, off peak.
-func (c *Client) Refill() error { return c.client.Refill(context.Background()) }
+func (c *Client) Refill() error { return c.client.RefillFor(context.Background(), "") }
 
 // Evidence returns proof that the log contradicted itself, if this device has seen any.
 func (c *Client) Evidence() ([]byte, error) {

@@ -27,6 +27,8 @@ type app interface {
 
 type realApp struct{ *client.Client }
 
+func (a realApp) Prepare(ctx context.Context) { a.PrepareDraft(ctx, client.Question{}) }
+
 var readBuffers = sync.Pool{New: func() any { return new([2 << 10]byte) }}
 
 func (a realApp) Ask(ctx context.Context, q client.Question, deliver func([]byte) error) error {

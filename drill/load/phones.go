@@ -245,7 +245,7 @@ func (g *Generator) recordWarmState(ctx context.Context) error {
 	s := &session{g: g, phone: p}
 	s.open(q)
 	defer s.end(false)
-	if err := p.app.(realApp).Refill(s.context()); err != nil {
+	if err := p.app.(realApp).RefillFor(s.context(), ""); err != nil {
 		return err
 	}
 	st, err := device.Read(ctx, &p.storage)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"larchmere.example/blindlot/internal/wire/bhttp"
 	"larchmere.example/blindlot/internal/wire/envelope"
 	"larchmere.example/blindlot/internal/wire/timing"
 )
@@ -158,5 +157,5 @@ func (s *histories) expire(now time.Time) {
 func (a *answer) sayKept(kept envelope.Kept) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.addField(bhttp.Field{Name: envelope.KeptField, Value: kept.String()})
+	a.addField(envelope.FieldOf(kept))
 }

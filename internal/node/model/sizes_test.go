@@ -44,7 +44,7 @@ func (f *flushes) Finish(p []byte) error {
 func (f *flushes) tick(last bool) {
 	var plain []byte
 	if f.rooms == nil {
-		head := bhttp.Response{Status: 200, Header: bhttp.Fields{{Name: "content-type", Value: chat.StreamType}, {Name: envelope.KeptField, Value: envelope.Kept{}.String()}}}
+		head := bhttp.Response{Status: 200, Header: bhttp.Fields{{Name: "content-type", Value: chat.StreamType}, envelope.FieldOf(envelope.Kept{})}}
 		plain = head.AppendHead(nil, bhttp.Indeterminate)
 	}
 	room, taken := f.Next(len(plain), f.pending, last)

@@ -186,10 +186,8 @@ func (c *Client) Models(ctx context.Context) (names []string, anyName bool, err 
 
 const modelsPatience = 3 * time.Second
 
-// Refill fetches tokens now, unless the wallet holds a whole batch and its reserve for the coming days.
-func (c *Client) Refill(ctx context.Context) error { return c.RefillFor(ctx, "") }
-
-// RefillFor is Refill for a model's region. No model stands for that of the last request.
+// RefillFor fetches tokens now for a model's region, unless the wallet holds a whole batch and its reserve for the coming days.
+// No model stands for that of the last request.
 func (c *Client) RefillFor(ctx context.Context, model string) error {
 	return c.pinned(ctx, func(ctx context.Context) error {
 		if askDevice(c, c.device.NeedsAdmission) {

@@ -11,11 +11,8 @@ import (
 	"larchmere.example/blindlot/internal/wire/timing"
 )
 
-// Prepare gets ready for a question, so that one asked in the next 20 seconds takes a single round trip.
-// It returns at once and reports nothing. Cancelling ctx has no effect.
-func (c *Client) Prepare(ctx context.Context) { c.PrepareDraft(ctx, Question{}) }
-
-// PrepareDraft is Prepare for a question that is partly written. It also uploads the draft's photo, under a key
+// PrepareDraft gets ready for a question, so that one asked in the next 20 seconds takes a single round trip.
+// It returns at once and reports nothing. Cancelling ctx has no effect. It also uploads the draft's photo, under a key
 // that leaves the device only if a question that holds the same photo is then sealed to the same seat.
 // A draft with no Body only names the model.
 func (c *Client) PrepareDraft(ctx context.Context, draft Question) {

@@ -108,3 +108,9 @@ func (p *Phone) MustAsk() *client.Answer {
 	p.fleet.Must(err)
 	return answer
 }
+
+// Prepare gets ready for a question of which nothing is known yet.
+func (p *Phone) Prepare(ctx context.Context) { p.PrepareDraft(ctx, client.Question{}) }
+
+// Refill fetches tokens for the region of the last request.
+func (p *Phone) Refill(ctx context.Context) error { return p.RefillFor(ctx, "") }

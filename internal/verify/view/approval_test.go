@@ -10,6 +10,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/trustroot"
 	"larchmere.example/blindlot/internal/verify/view"
 	"larchmere.example/blindlot/internal/verify/view/prover"
@@ -139,7 +140,7 @@ func TestWithdrawals(t *testing.T) {
 		before := p.Log.Size()
 		p.Log.Update(func(m *manifest.Manifest) { c.change(p, m) })
 		p.Log.Update(func(*manifest.Manifest) {})
-		if s := p.Snapshot(p.now); s.WithdrawnSince(before) != c.want || s.WithdrawnSince(before+1) {
+		if s := p.Snapshot(p.now); amend.WithdrawnSince(s.Manifest(), before) != c.want || amend.WithdrawnSince(s.Manifest(), before+1) {
 			t.Errorf("%s: want %v", name, c.want)
 		}
 	}

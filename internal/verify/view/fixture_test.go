@@ -70,7 +70,7 @@ func TestAnApprovedViewIsStillRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	v, err := memory.Resume(root, start)
-	if err != nil || v.LiveSeats() != 9 || !v.WithdrawnSince(2) {
+	if err != nil || v.LiveSeats() != 9 || !amend.WithdrawnSince(v.Manifest(), 2) {
 		t.Fatal(v, err)
 	}
 	var proposal drafting.ProposedApproval

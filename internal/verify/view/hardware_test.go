@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/internal/verify/drafting"
 	"larchmere.example/blindlot/internal/verify/evidence"
 	"larchmere.example/blindlot/internal/verify/manifest"
+	"larchmere.example/blindlot/internal/verify/manifest/amend"
 	"larchmere.example/blindlot/internal/verify/manifest/enrolments"
 	"larchmere.example/blindlot/internal/verify/manifest/logentry"
 	"larchmere.example/blindlot/internal/verify/trustroot"
@@ -92,8 +93,8 @@ func TestAStricterApprovalEndsARecipient(t *testing.T) {
 			size := f.Log.Size()
 			f.ApproveHardware(c.terms)
 			v := f.Verified(start)
-			if _, err := v.Renew(r, start); !errors.Is(err, c.want) || v.WithdrawnSince(size) != (c.want != nil) {
-				t.Errorf("got %v, want %v; open chats are told: %v", err, c.want, v.WithdrawnSince(size))
+			if _, err := v.Renew(r, start); !errors.Is(err, c.want) || amend.WithdrawnSince(v.Manifest(), size) != (c.want != nil) {
+				t.Errorf("got %v, want %v; open chats are told: %v", err, c.want, amend.WithdrawnSince(v.Manifest(), size))
 			}
 		}
 	})

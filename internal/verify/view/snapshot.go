@@ -43,10 +43,6 @@ func (s *Snapshot) CosignedWithin(maxAge time.Duration, now time.Time) bool {
 	return s.times.check(maxAge, now) == nil
 }
 
-// WithdrawnSince reports whether a release has been revoked, or a seat retired,
-// since the log had that many entries.
-func (s *Snapshot) WithdrawnSince(size uint64) bool { return size <= s.manifest.LastWithdrawal }
-
 // unexpired goes by the witnesses' clocks too, in case the local one is held back.
 func (s *Snapshot) unexpired(now time.Time) *Refusal {
 	a := s.manifest.Approval

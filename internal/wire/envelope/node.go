@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"larchmere.example/blindlot/internal/verify/nodeid"
+	"larchmere.example/blindlot/internal/wire/bhttp/framed"
 	"larchmere.example/blindlot/internal/wire/chunk"
 	"larchmere.example/blindlot/internal/wire/envelope/layout"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -214,4 +216,9 @@ func (s *ResponseSealer) Append(dst, src []byte, end bool) ([]byte, error) {
 func SealHistory(content []byte) (key Secret, sealed []byte) {
 	key = layout.NewSecret()
 	return key, layout.AppendPadded(nil, layout.PartCipher(key), layout.PartRoom(len(content)), true, content)
+}
+
+// FieldOf returns the KeptField that says k.
+func FieldOf(k Kept) framed.Field {
+	return layout.EncodeField(KeptField, binary.BigEndian.AppendUint32(k.Key[:], uint32(k.Life/time.Second)))
 }

@@ -27,6 +27,9 @@ func Withdraws(m, prev *manifest.Manifest) bool {
 	})
 }
 
+// WithdrawnSince reports whether m shows that a release has been revoked, or a seat retired, since the log had that many entries.
+func WithdrawnSince(m *manifest.Manifest, size uint64) bool { return size <= m.LastWithdrawal }
+
 // WithdrawsFromFirstPool is Withdraws for the approval's own roster and releases.
 // A seat that the operator retires does not show here.
 func WithdrawsFromFirstPool(m *manifest.Manifest, prev *manifest.Manifest) bool {

@@ -17,7 +17,7 @@ const (
 	HistoryField = FieldPrefix + "history"
 	PartField    = FieldPrefix + "part"
 	LingerField  = FieldPrefix + "linger" // one byte of seconds
-	// KeptField is in a response. Its value is that of Kept.String.
+	// KeptField is in a response. envelope.FieldOf writes it, and ParseKept reads it.
 	KeptField = FieldPrefix + "kept"
 	// KeyField is in a response. It has the ID of the key with which the node opened the envelope.
 	KeyField = FieldPrefix + "key"
@@ -85,10 +85,6 @@ type Kept struct {
 	Key Secret
 	// Life is how long the node keeps its copy if it has room. It travels in whole seconds.
 	Life time.Duration
-}
-
-func (k Kept) String() string {
-	return fieldEncoding.EncodeToString(binary.BigEndian.AppendUint32(k.Key[:], uint32(k.Life/time.Second)))
 }
 
 // ParseKept reads a response's fields, and reports whether the node has kept anything.

@@ -36,7 +36,7 @@ func TestTheFieldsOfATurnKeepTheirBytes(t *testing.T) {
 	}
 	const value = "AQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAJY"
 	want := envelope.Kept{Key: envelope.Secret{1}, Life: 10 * time.Minute}
-	if kept, ok := layout.ParseKept(bhttp.Fields{{Name: "blindlot-kept", Value: value}}); !ok || kept != want || want.String() != value {
+	if kept, ok := layout.ParseKept(bhttp.Fields{{Name: "blindlot-kept", Value: value}}); !ok || kept != want || envelope.FieldOf(want).Value != value {
 		t.Errorf("read %v, want %v", kept, want)
 	}
 }
