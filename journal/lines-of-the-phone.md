@@ -49,3 +49,24 @@ We wanted 600 lines, and found about 340. A walk over the references, which knew
 | Single functions | 35 | Done |
 | The ledger's digest checks and members leave the manifest's package | About 100 | Not done: parsing binds them to each epoch, and a server that forgot to would lose a safety check |
 | Joining small files, to save their imports | About 5 each | Refused: an auditor gains nothing |
+
+## Room for a round of fixes
+
+The round's fixes added about 760 lines to a phone that had 2 to spare. We wanted 800, read all that the phone links, and found 790.
+The walk over the references found almost nothing new. What paid was asking which general mechanism the phone uses in only one way.
+
+| Option | Lines | Verdict |
+|---|---|---|
+| The phone seals a whole request with `encap.Seal`. The streaming sealer, its batcher and `stream.Chain` leave | 165 | Done. We had guessed 110. The phone's loop of growing pieces did nothing, since the batcher made every chunk full |
+| The encoders of pools, shifts and certificates, and the comparison of approvals, leave. Four types share one parser of hex | 160 | Done. A table's parser now checks its one encoding directly, and the fuzz tests hold it to the encoder |
+| A chat's turns in one pass, a response's head in one function, a trust root's settings by one reader, and aliases | 115 | Done |
+| The ledger's digest checks and members, as `manifest/ledgerterms` | 80 | Done. Parsing binds their bytes to each epoch, so no server can forget to. A spend scans the checks without allocating, and a shard remembers the members that it last agreed with |
+| Verifying a token, retiring keys and naming a request's schemas | 65 | Done. The phone still counts the schemas' bytes, and a test holds that to the node's list |
+| Token requests, the meter, the shared reader of lists, defaults by `cmp.Or`, and single functions | 205 | Done, in pieces of 3 to 20 |
+| The `Watcher`, which only tests and the drill use | About 80 | Not done. Programs outside this repository name it through `phone/client`, so that whole package would have to move |
+| `Release` and `Adopt` of the transport | About 60 | Not done. The drill would have to pass whole transports between phones, with their requests in flight |
+| The text forms of rosters, chips and images | About 80 | Refused: a server that forgot a wrapper would silently store another format |
+| `Action` as `any`, without its marker methods | 26 | Refused: a driver would ignore an action of the wrong type |
+| One writer for the Responses API's text and reasoning | 0 | Tried on paper. The table of their differences is as long as the code |
+
+No code served only servers of v0.6 or earlier. What looks so serves relays of other makers, or stored receipts.

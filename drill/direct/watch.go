@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/drill/record"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 )
 
 // DrawOf returns the record of a draw that a real client reports.
 func DrawOf(d client.Draw) record.Draw {
 	return record.Draw{
-		Seat: d.Seat, LiveSeats: d.LiveSeats, Paid: d.Kind == client.Paid, Prepared: d.Kind == client.Prepared, Ahead: d.Kind == client.Ahead,
-		Remembered: d.Kind == client.Remembered || d.Kind == client.LaterTurn,
+		Seat: d.Seat, LiveSeats: d.LiveSeats, Paid: d.Kind == client.Paid, Prepared: d.Kind == call.Prepared, Ahead: d.Kind == call.Ahead,
+		Remembered: d.Kind == call.Remembered || d.Kind == call.LaterTurn,
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"larchmere.example/blindlot/drill/direct"
 	"larchmere.example/blindlot/drill/engine"
 	"larchmere.example/blindlot/drill/record"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 )
@@ -36,7 +37,7 @@ func (r *run) newUser() *user {
 			r.history.Add(&record.Accepted{Device: u.device, At: r.now(), Checkpoint: record.Checkpoint{Size: v.Size, Root: v.Root}})
 		},
 		Draw: during(func(q *question, d client.Draw) {
-			if q.Draws = append(q.Draws, direct.DrawOf(d)); q.asksAnew != nil && d.Kind != client.Remembered {
+			if q.Draws = append(q.Draws, direct.DrawOf(d)); q.asksAnew != nil && d.Kind != call.Remembered {
 				q.asksAnew()
 			}
 		}),

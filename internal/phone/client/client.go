@@ -18,6 +18,7 @@ import (
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/phone/question"
+	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/pool"
@@ -81,7 +82,7 @@ func New(cfg *Config, opts Options) (*Client, error) {
 	}
 	opts.Watcher = cmp.Or(opts.Watcher, new(Watcher))
 	c := &Client{config: cfg, opts: opts, device: call.NewDevice(cfg.root, call.Full{Shipped: cfg.root})}
-	c.network = network{config: cfg, given: opts.Transport, now: c.now}
+	c.network = network{config: cfg, given: opts.Transport, now: c.now, givenTrips: new(transport.Trips)}
 	c.device.Allow(cfg.regions)
 	_, c.device.NoHeartbeats = opts.Transport.(interface{ HearsNoHeartbeats() })
 	c.gates.open, c.entrance.places = map[gateKey]*gate{}, make(chan struct{}, maxEntering)

@@ -23,13 +23,13 @@ type network struct {
 	config *Config
 	given  http.RoundTripper // the app's, or nil
 	now    func() time.Time
-	// givenTrips serves a given transport that has no estimate of its own.
-	givenTrips transport.Trips
 
-	mu       sync.Mutex
-	own      *transport.Transport                // nil until it is needed
-	copies   map[*http.Transport]*http.Transport // of the app's
-	ownRoots string                              // the authorities that own or the copies trust
+	mu     sync.Mutex
+	own    *transport.Transport                // nil until it is needed
+	copies map[*http.Transport]*http.Transport // of the app's
+	// givenTrips serves a given transport that has no estimate of its own.
+	givenTrips *transport.Trips
+	ownRoots   string // the authorities that own or the copies trust
 }
 
 // transport returns the transport under a trust root, which may name other authorities than the one before it.
@@ -57,7 +57,7 @@ func (n *network) transport(root *trustroot.Root) http.RoundTripper {
 func (n *network) changed() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.givenTrips.Reset()
+	n.givenTrips = new(transport.Trips)
 	n.dropCopies()
 	switch given := n.given.(type) {
 	case connector:
@@ -108,5 +108,5 @@ func (n *network) trips() *transport.Trips {
 	if n.own != nil {
 		return n.own.Trips()
 	}
-	return &n.givenTrips
+	return n.givenTrips
 }

@@ -12,12 +12,5 @@ type (
 	Outcome = call.Outcome
 )
 
-// The ways to come by a seat.
-const (
-	Free       = call.Free
-	Prepared   = call.Prepared
-	Ahead      = call.Ahead
-	Paid       = call.Paid
-	Remembered = call.Remembered
-	LaterTurn  = call.LaterTurn
-)
+// Paid is the kind of a redraw. Package call has the other kinds.
+const Paid = call.Paid

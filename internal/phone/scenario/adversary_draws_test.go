@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot/internal/base/sleep"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -120,7 +121,7 @@ func playPrepared(p *phone, f *fabrictest.Fabric, name string, seed, play uint64
 	oneOf(random, p, other).Prepare()
 	time.Sleep(time.Second)
 	held := p.state().Draws.Held
-	before := p.count(client.Prepared) + other.count(client.Prepared)
+	before := p.count(call.Prepared) + other.count(call.Prepared)
 	if play == 1 {
 		a.plays([]trick{holdUp(23 * time.Second)}, nil, 1)
 	} else if play > 1 {
@@ -136,7 +137,7 @@ func playPrepared(p *phone, f *fabrictest.Fabric, name string, seed, play uint64
 	asker := oneOf(random, p, other)
 	asker.fillWallet()
 	_, _ = asker.ask("something new") // Its seat counts, and not its answer.
-	return fateOf(held, p.count(client.Prepared)+other.count(client.Prepared) > before)
+	return fateOf(held, p.count(call.Prepared)+other.count(call.Prepared) > before)
 }
 
 func fateOf(held *draw.Held, taken bool) fate {

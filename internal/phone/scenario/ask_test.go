@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/transport"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -67,7 +67,7 @@ func TestRoundTripsOfEachKindOfDevice(t *testing.T) {
 		time.Sleep(5*time.Second + 1)
 		f.SetSeats(manifest.Live, 0) // logs a new manifest
 		within(t, 2*trip, func() {
-			if a := p.answer("warm"); a.Checkpoint.Size != f.Log.Size() || p.count(client.Ahead) != 1 {
+			if a := p.answer("warm"); a.Checkpoint.Size != f.Log.Size() || p.count(call.Ahead) != 1 {
 				t.Error("did not draw ahead, or sealed under the manifest that it drew from")
 			}
 		})
@@ -76,7 +76,7 @@ func TestRoundTripsOfEachKindOfDevice(t *testing.T) {
 		within(t, 2*trip, func() { p.answer("warm, after a restart") })
 		time.Sleep(61 * time.Minute)
 		within(t, 3*trip, func() { p.answer("stale") })
-		if p.count(client.Ahead) != 2 {
+		if p.count(call.Ahead) != 2 {
 			t.Error("drew from a manifest over an hour old")
 		}
 		p.wantRedraws(0)
@@ -84,7 +84,7 @@ func TestRoundTripsOfEachKindOfDevice(t *testing.T) {
 		within(t, 0, p.Prepare)
 		time.Sleep(19 * time.Second)
 		within(t, trip, func() { p.answer("prepared") })
-		if p.count(client.Prepared) != 1 {
+		if p.count(call.Prepared) != 1 {
 			t.Error("the prepared draw was not used")
 		}
 	})
@@ -150,7 +150,7 @@ func TestBrokenAnswer(t *testing.T) {
 				t.Fatalf("the next read gave %v", again)
 			}
 			p.restart()
-			if a := p.answer("q"); a.Seat != s.Seat || p.count(client.Remembered) != 1 {
+			if a := p.answer("q"); a.Seat != s.Seat || p.count(call.Remembered) != 1 {
 				t.Fatalf("the retry went to seat %d, not %d", a.Seat, s.Seat)
 			}
 		})

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/wire/problem"
@@ -39,7 +39,7 @@ func TestSuspension(t *testing.T) {
 			t.Fatalf("used what it prepared before: %+v", a.Details)
 		}
 		// A nap cannot be told from a step of the clock, which must free no draw. So the phone pays to leave the seat.
-		if drawn := p.draws[0]; drawn.Kind != client.Prepared {
+		if drawn := p.draws[0]; drawn.Kind != call.Prepared {
 			t.Fatalf("after the nap it drew %+v", drawn)
 		}
 		p.wantRedraws(1)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 	"larchmere.example/blindlot/internal/verify/view"
@@ -58,7 +58,7 @@ func TestServersPayForEveryDrawAheadThatTheyDislike(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.Intercept = func(*http.Request) (*http.Response, error) { return fabrictest.Problem(problem.Unavailable), nil }
 		p.fail("q", blindlot.Unavailable)
-		if p.count(client.Ahead) != 1 {
+		if p.count(call.Ahead) != 1 {
 			t.Fatal("it did not draw ahead")
 		}
 		drawn := p.draws[1].Seat

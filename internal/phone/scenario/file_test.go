@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/phototest"
 )
@@ -14,8 +14,8 @@ func TestAFileIsSentOnlyIfItIsAPhoto(t *testing.T) {
 		page := []byte(`<!DOCTYPE html><meta name="author" content="Ann"><p>Pulse 61`)
 		_, asked := p.AskFile(t.Context(), page)
 		_, streamed := p.StreamFile(t.Context(), page)
-		if blindlot.CodeOf(asked) != blindlot.Rejected || blindlot.CodeOf(streamed) != blindlot.Rejected || p.count(client.Free) > 0 {
-			t.Errorf("a page gave %v and %v, after %d draws", asked, streamed, p.count(client.Free))
+		if blindlot.CodeOf(asked) != blindlot.Rejected || blindlot.CodeOf(streamed) != blindlot.Rejected || p.count(call.Free) > 0 {
+			t.Errorf("a page gave %v and %v, after %d draws", asked, streamed, p.count(call.Free))
 		}
 		if _, err := p.AskFile(t.Context(), []byte(phototest.JPEG("a"))); err != nil {
 			t.Errorf("a photo: %v", err)

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/timing"
@@ -62,7 +62,7 @@ func TestAStepOfTheClockDropsNoPreparedDraw(t *testing.T) {
 		seat := p.state().Draws.Held.Seat
 		step.Store(int64(timing.PreparedHold + time.Second))
 		p.prepare()
-		if a := p.answer("q"); a.Seat != seat || p.count(client.Prepared) != 1 {
+		if a := p.answer("q"); a.Seat != seat || p.count(call.Prepared) != 1 {
 			t.Errorf("it prepared seat %d and used %d", seat, a.Seat)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -85,7 +86,7 @@ func TestSameDevicesLiveThroughRolloutsAndZoneLosses(t *testing.T) {
 			for _, p := range phones {
 				p.mu.Lock()
 				for i := 1; i < len(p.draws); i++ {
-					if p.draws[i].Kind == client.Paid && p.draws[i-1].Kind == client.Ahead {
+					if p.draws[i].Kind == client.Paid && p.draws[i-1].Kind == call.Ahead {
 						n++
 					}
 				}

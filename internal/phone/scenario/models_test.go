@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/wallet"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -127,7 +127,7 @@ func TestAnEarlyPhotoWhoseContextNamesNoModelGoesWhereItsQuestionWill(t *testing
 		large := strings.Repeat("q", 200_000)
 		p.PrepareAskContext(t.Context(), []byte(large))
 		time.Sleep(time.Second)
-		if p.answer(large); p.count(client.Prepared) != 1 {
+		if p.answer(large); p.count(call.Prepared) != 1 {
 			t.Error("the question did not go to the prepared seat")
 		}
 	})

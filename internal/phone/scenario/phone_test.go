@@ -225,7 +225,7 @@ func (p *phone) relay() string {
 }
 
 // freeDraws counts the draws that questions made for nothing.
-func (p *phone) freeDraws() int { return p.count(client.Free, client.Ahead, client.Prepared) }
+func (p *phone) freeDraws() int { return p.count(call.Free, call.Ahead, call.Prepared) }
 
 // isMessage reports whether a request is a message or a part, as opposed to one for a view, a bundle or tokens.
 func isMessage(req *http.Request) bool { return req.Header.Get("Incremental") != "" }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -246,7 +246,7 @@ func TestPrepareGoesByTheModelOfTheLastChat(t *testing.T) {
 			p.settle()
 			p.prepare()
 		}
-		if n := p.count(client.Prepared); n != 1 {
+		if n := p.count(call.Prepared); n != 1 {
 			t.Errorf("%d chats took a prepared draw", n)
 		}
 	})

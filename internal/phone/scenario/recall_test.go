@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -146,7 +147,7 @@ func TestTheAgeOfAViewDoesNotDecideADrawAtAChangeOfShift(t *testing.T) {
 					showView(f, f.Log.View(f.Log.Size(), 1, time.Now()))
 				}
 				time.Sleep(10 * time.Second)
-				if p.answerFrom("chat", "second"); p.count(client.Prepared) > 0 {
+				if p.answerFrom("chat", "second"); p.count(call.Prepared) > 0 {
 					t.Error("the question took a draw that a newer view would have dropped")
 				}
 				p.wantRedraws(0)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/testkit/viewtest"
 	"larchmere.example/blindlot/internal/verify/attest"
@@ -108,7 +108,7 @@ func TestAVictimIsNotPushedIntoAnotherShift(t *testing.T) {
 		f.SetSeats(manifest.Out, seatsFrom(0, 50)...)
 		f.SetSeats(manifest.Live, n.others()...)
 		n.sleepUntil(time.Hour)
-		if _, err := p.askModel("chat", "hello"); !errors.Is(err, blindlot.FleetTooSmall) || p.count(client.Free, client.Ahead) > 0 {
+		if _, err := p.askModel("chat", "hello"); !errors.Is(err, blindlot.FleetTooSmall) || p.count(call.Free, call.Ahead) > 0 {
 			t.Errorf("with the night's seats out, a question ended with %v", err)
 		}
 	})
@@ -172,7 +172,7 @@ func TestASenderThatDrewFromTheNightsSeatsInTheMorningFollowsTheShift(t *testing
 							time.Sleep(8 * time.Second)
 						}
 						c := p.unnamedChat()
-						if d := c.mustSay("Hi"); d.LiveSeats != 10 || prepares != (p.count(client.Prepared) == 1) {
+						if d := c.mustSay("Hi"); d.LiveSeats != 10 || prepares != (p.count(call.Prepared) == 1) {
 							t.Fatalf("it drew %+v", p.draws)
 						}
 						p.settle()

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/wire/problem"
 )
@@ -79,7 +79,7 @@ func TestServersCannotVetoAPreparedDraw(t *testing.T) {
 					time.Sleep(time.Second)
 					p.prepare()
 				}
-				if a := p.answer("q"); a.Seat != seat || p.count(client.Prepared) != 1 {
+				if a := p.answer("q"); a.Seat != seat || p.count(call.Prepared) != 1 {
 					t.Fatalf("drew seat %d and used %d", seat, a.Seat)
 				}
 			})
@@ -146,7 +146,7 @@ func TestNoSignalRaisesNoAlarm(t *testing.T) {
 			p.fail(fmt.Sprint(i), blindlot.Offline)
 		}
 		// Each draw ahead has set a redraw aside, so they stop while one is left.
-		if n := p.count(client.Ahead); n > 3 || p.freeDraws() != 1+n {
+		if n := p.count(call.Ahead); n > 3 || p.freeDraws() != 1+n {
 			t.Errorf("it made %d draws without a fresh manifest", p.freeDraws()-1)
 		}
 		f.Intercept = nil

@@ -15,7 +15,7 @@ import (
 
 	"larchmere.example/blindlot"
 	"larchmere.example/blindlot/internal/base/sleep"
-	"larchmere.example/blindlot/internal/phone/client"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
@@ -106,7 +106,7 @@ func TestWhateverBecomesOfAPartTheQuestionIsAnswered(t *testing.T) {
 				p.PrepareAsk([]byte(photo))
 				time.Sleep(time.Second)
 				tc.trouble(f)
-				if p.answer(tc.question); p.count(client.Prepared) != 1 || f.Started() != 1 {
+				if p.answer(tc.question); p.count(call.Prepared) != 1 || f.Started() != 1 {
 					t.Errorf("it ran %d times, with these draws: %v", f.Started(), p.draws)
 				}
 				p.wantRedraws(0)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
@@ -292,7 +293,7 @@ func (p *phone) drawsOf(first, end uint32) (n int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, d := range p.draws {
-		if first <= d.Seat && d.Seat < end && d.Kind != client.Remembered && d.Kind != client.LaterTurn {
+		if first <= d.Seat && d.Seat < end && d.Kind != call.Remembered && d.Kind != call.LaterTurn {
 			n++
 		}
 	}

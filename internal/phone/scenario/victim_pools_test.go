@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
@@ -170,7 +171,7 @@ func TestAVictimKeepsAPreparedDrawWhileAnotherPoolStalls(t *testing.T) {
 		p.askModel("vision", "a photo")
 		f.Gateway = nil
 		time.Sleep(time.Minute)
-		if a := p.answerFrom("chat", "words"); a.Seat != held || p.count(client.Prepared) != 1 {
+		if a := p.answerFrom("chat", "words"); a.Seat != held || p.count(call.Prepared) != 1 {
 			t.Errorf("seat %d was prepared, and the question went to %d", held, a.Seat)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/draw"
 	"larchmere.example/blindlot/internal/testkit/fabrictest"
@@ -178,7 +179,7 @@ func (v *senderVictim) noteDraws(at time.Time) {
 	defer v.phone.mu.Unlock()
 	for _, d := range v.draws {
 		switch last := len(v.days) - 1; {
-		case d.Kind == client.LaterTurn || d.Kind == client.Remembered:
+		case d.Kind == call.LaterTurn || d.Kind == call.Remembered:
 			continue
 		case d.Kind == client.Paid && len(v.days[last].seats) > draw.MaxDailyMoves:
 			v.t.Fatalf("a fourth seat follows %+v", v.days[last])

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larchmere.example/blindlot"
+	"larchmere.example/blindlot/internal/phone/call"
 	"larchmere.example/blindlot/internal/phone/client"
 	"larchmere.example/blindlot/internal/phone/device"
 	"larchmere.example/blindlot/internal/phone/draw"
@@ -71,7 +72,7 @@ func (s *story) prospects(c *chat, at time.Time) bool {
 // drewDead reports whether a call has drawn a seat that is dead and still listed. Nothing could have told the phone.
 func (s *story) drewDead(draws []client.Draw) bool {
 	return !s.noExcuses && slices.ContainsFunc(draws, func(d client.Draw) bool {
-		return s.dead[d.Seat] && d.Kind != client.LaterTurn && d.Kind != client.Remembered
+		return s.dead[d.Seat] && d.Kind != call.LaterTurn && d.Kind != call.Remembered
 	})
 }
 
@@ -94,7 +95,7 @@ func (s *story) openChat() {
 	code, owed := s.turn(c, funds)
 	s.require(code == "" || !owed, "a new chat failed beside a sound pool")
 	// Any other draw may be from a view in which the model had another first choice.
-	if !c.used.IsZero() && (!s.swapped || s.draws[drawn].Kind == client.Free) {
+	if !c.used.IsZero() && (!s.swapped || s.draws[drawn].Kind == call.Free) {
 		s.chats = append(s.chats, c)
 	}
 	if code == "" && !s.everHadFault {
@@ -211,7 +212,7 @@ func (s *story) checkDraws(c *chat, draws []client.Draw, throughout func(func(ti
 			s.require(!slices.Contains(left, to.Name) && (!startingCold || to.Name != from.Name), "a redraw was spent in a dead pool")
 			forTokens := s.lacksTokens && !barred && !s.dead[c.seat] && s.conditions[from.Region].lacksIssuers()
 			s.require(!forTokens || !s.conditions[to.Region].lacksIssuers(), "a redraw was spent to go from one region without issuers to another")
-			s.require(draws[i-1].Kind != client.Prepared || !offShift || s.movedSeat || s.swapped, "a redraw was spent for a held draw that went off shift")
+			s.require(draws[i-1].Kind != call.Prepared || !offShift || s.movedSeat || s.swapped, "a redraw was spent for a held draw that went off shift")
 			s.require(c.moves <= draw.MaxMoves || barred && c.moves <= 2*draw.MaxMoves, "a chat met too many seats")
 		} else {
 			s.require(c.used.IsZero() || d.Seat == c.seat, "a chat changed its seat for nothing")
@@ -235,7 +236,7 @@ func (s *story) checkStatus(region string) {
 }
 
 func (s *story) checkBounds() {
-	draws := slices.DeleteFunc(s.draws, func(d client.Draw) bool { return d.Kind == client.Remembered || d.Kind == client.LaterTurn })
+	draws := slices.DeleteFunc(s.draws, func(d client.Draw) bool { return d.Kind == call.Remembered || d.Kind == call.LaterTurn })
 	s.require(len(draws) <= 8+s.opened*33/32, "the chats made too many draws")
 	for region := range s.contacted {
 		s.require(slices.Contains(s.allowed, region), "the phone contacted a region that the app does not allow")

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"net/url"
@@ -281,7 +282,7 @@ func (t *Transport) NetworkChanged() {
 	}
 	t.network++
 	t.udp.Store(udpUntried)
-	t.trips.Reset()
+	t.trips.Store(new(Trips))
 	t.conns = nil
 	t.tickets = nil
 }
@@ -301,7 +302,7 @@ type Kept struct {
 	// Tickets are unused, newest last. Each serves once, within 30 minutes of its issue.
 	Tickets []*Ticket
 
-	trips estimate
+	trips *Trips
 }
 
 // Release takes the idle connections and the tickets away from t.
@@ -309,7 +310,7 @@ func (t *Transport) Release() Kept {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.prune()
-	kept := Kept{Tickets: t.tickets, trips: t.trips.load()}
+	kept := Kept{Tickets: t.tickets, trips: t.trips.Load()}
 	t.tickets = nil
 	for _, ticket := range kept.Tickets {
 		ticket.udpWorks = t.udp.Load() == udpWorks
@@ -334,9 +335,7 @@ func (t *Transport) Adopt(kept Kept) {
 	if slices.ContainsFunc(kept.Tickets, func(k *Ticket) bool { return k.udpWorks }) {
 		t.udp.Store(udpWorks)
 	}
-	if kept.trips.measured {
-		t.trips.store(kept.trips)
-	}
+	t.trips.Store(cmp.Or(kept.trips, t.Trips()))
 	t.conns = append(t.conns, kept.Conns...)
 	t.tickets = append(t.tickets, kept.Tickets...)
 }

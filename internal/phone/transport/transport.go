@@ -53,7 +53,7 @@ type Config struct {
 type Transport struct {
 	config Config
 	udp    atomic.Int32 // udpUntried, udpWorks or udpFails
-	trips  Trips
+	trips  atomic.Pointer[Trips]
 
 	mu      sync.Mutex
 	conns   []*Conn   // in use, idle or being opened; oldest first
@@ -78,7 +78,9 @@ func New(config Config) *Transport {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	return &Transport{config: config}
+	t := &Transport{config: config}
+	t.trips.Store(new(Trips))
+	return t
 }
 
 // NewStandard returns net/http's transport with the same TLS settings as a Transport's, for an app that must change

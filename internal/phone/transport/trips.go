@@ -19,18 +19,14 @@ const (
 // Trips estimates the time from a request to its server's first sign of life, much as TCP does in RFC 6298.
 // The zero value has measured nothing. It is safe for concurrent use.
 type Trips struct {
-	mu sync.Mutex
-	estimate
-}
-
-type estimate struct {
+	mu              sync.Mutex
 	measured        bool
 	mean, deviation time.Duration
 }
 
 // Trips returns the estimate for the network that the device is on. The caller feeds it,
 // since only the caller knows which requests a server answers at once.
-func (t *Transport) Trips() *Trips { return &t.trips }
+func (t *Transport) Trips() *Trips { return t.trips.Load() }
 
 // Plausible bounds a measurement by the usual trip at its request's start. All the requests that one pause holds up
 // end together, and would otherwise each raise the bound for the next.
@@ -43,7 +39,7 @@ func (t *Trips) Observe(trip time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.measured {
-		t.estimate = estimate{measured: true, mean: trip, deviation: trip / 4}
+		t.measured, t.mean, t.deviation = true, trip, trip/4
 		return
 	}
 	trip = Plausible(trip, t.usual())
@@ -58,26 +54,15 @@ func (t *Trips) Observe(trip time.Duration) {
 }
 
 // Usual returns the mean, or more if trips vary so much that twice the mean would often be exceeded.
-func (t *Trips) Usual() time.Duration { return t.load().usual() }
+func (t *Trips) Usual() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.usual()
+}
 
-func (e estimate) usual() time.Duration {
-	if !e.measured {
+func (t *Trips) usual() time.Duration {
+	if !t.measured {
 		return firstTrip
 	}
-	return max(e.mean, e.mean/2+2*e.deviation)
-}
-
-// Reset forgets all measurements.
-func (t *Trips) Reset() { t.store(estimate{}) }
-
-func (t *Trips) load() estimate {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.estimate
-}
-
-func (t *Trips) store(e estimate) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.estimate = e
+	return max(t.mean, t.mean/2+2*t.deviation)
 }
