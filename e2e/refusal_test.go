@@ -78,7 +78,7 @@ func (g *forger) changeBundle(change func(*attest.Bundle, *attest.RootSigner)) l
 		b := must(attest.ParseBundle(g.bundles[seat]))
 		key := attest.NewRootSigner(must(config.Secret(g.SealedKey(fmt.Sprint("platform-", seat+1), uint32(seat)))))
 		change(b, &key)
-		return key.Bundle(attest.CertificateOf(b), b.Quote)
+		return key.Bundle(b.Certificate, b.Quote)
 	}}
 }
 

@@ -23,7 +23,7 @@ import (
 // sign makes a bundle. In a fleet with hardware it has a sound report from the machine of a seat, so that the report is never why a phone refuses it.
 func (a *Adversary) sign(key attest.RootSigner, machine attest.Seat, cert attest.Certificate, quote attest.Quote) []byte {
 	if !a.Root.Hardware {
-		return key.Bundle(cert, quote)
+		return key.Bundle(cert.Certificate, quote)
 	}
 	report := simvendor.Public().Reporter(simvendor.MachineOf(cert.Chip.Kind, uint32(machine)))
 	bundle, err := attester.HardwareBundle(key, cert, quote, report)
@@ -113,7 +113,7 @@ func (k *attack) forgeOnHardware(ctx context.Context, gatewayEpoch uint32, seat 
 	quote.HPKEKey = key.Public()
 	switch fault.reason {
 	case view.NoReport:
-		return rootKey.Bundle(cert, quote), nil
+		return rootKey.Bundle(cert.Certificate, quote), nil
 	case view.OldReport:
 		return attester.HardwareBundle(rootKey, cert, quote, func([64]byte) (attest.Evidence, error) { return genuine.Evidence, nil })
 	default:

@@ -33,7 +33,7 @@ func (c SeatConfig) bundle(key attest.RootSigner, q attest.Quote, v *view.Snapsh
 		return nil, nil, fmt.Errorf("%w: no hardware authority of trust root %d issued the seat's certificate: copy the platform's newest folder, and restart it", errUnfit, v.Root().Version)
 	}
 	if !v.Root().Hardware {
-		return key.Bundle(c.Certificate, q), c.reportAhead(v, now), nil
+		return key.Bundle(c.Certificate.Certificate, q), c.reportAhead(v, now), nil
 	}
 	if keep := max(attester.CosignaturesBesideProof, v.Root().WitnessQuorum); q.ChipProof != nil && len(q.Checkpoint.Cosignatures) > keep {
 		q.Checkpoint.Cosignatures = q.Checkpoint.Cosignatures[:keep]

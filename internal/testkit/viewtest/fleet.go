@@ -167,7 +167,7 @@ func (f *Fleet) Sign(q attest.Quote) []byte {
 	if f.hardware != 0 {
 		return f.SignOn(f.Machine(q.Seat), q)
 	}
-	return f.SeatKey(q.Seat).Bundle(f.Certificate(q.Seat), q)
+	return f.SeatKey(q.Seat).Bundle(f.Certificate(q.Seat).Certificate, q)
 }
 
 // Bundle returns a seat's honest bundle.

@@ -70,9 +70,9 @@ func (s RootSigner) Key() RootKey { return s.signer.Key() }
 
 // Bundle signs q and joins it to the seat's certificate, for a fleet that demands no hardware.
 // It panics if the fleet's name or the HPKE key is over its bound.
-func (s RootSigner) Bundle(cert Certificate, q Quote) []byte {
+func (s RootSigner) Bundle(cert attested.Certificate, q Quote) []byte {
 	cert.Chip, q.GPUs, q.ChipProof = evidence.Chip{}, GPUDigest{}, nil
-	b, _ := s.BeginBundle(cert, q)
+	b, _ := s.BeginBundle(Certificate{cert}, q)
 	return b.BytesOrPanic()
 }
 

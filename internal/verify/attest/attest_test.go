@@ -19,7 +19,7 @@ var (
 )
 
 func bundle(fleet string, cosignatures int) []byte {
-	return root.Bundle(authority.Certify(fleet, 7, root.Key()), attest.Quote{
+	return root.Bundle(authority.Certify(fleet, 7, root.Key()).Certificate, attest.Quote{
 		Seat: 7, Measurement: attest.Measurement{3}, HPKEKey: make([]byte, attest.MaxHPKEKeySize), Expiry: time.Unix(1800000000, 0),
 		Checkpoint: checkpoint.Cosigned{Signatures: make([]checkpoint.Signature, 2), Cosignatures: make([]checkpoint.Cosignature, cosignatures)},
 	})
@@ -72,7 +72,7 @@ func FuzzParseBundle(f *testing.F) {
 			return
 		}
 		// Extensions, then the signature, come last, and only they may differ.
-		again := root.Bundle(attest.CertificateOf(b), b.Quote)
+		again := root.Bundle(b.Certificate, b.Quote)
 		if b.Quote.GPUs = (attest.GPUDigest{}); b.Certificate.Chip.Valid() {
 			again, _ = attester.HardwareBundle(root, attest.CertificateOf(b), b.Quote, report)
 			again = again[:len(again)-2-1-2] // less the evidence

@@ -62,7 +62,7 @@ func TestEachFaultOfHardwareIsRefusedWithItsOwnReason(t *testing.T) {
 			"an old patch":           {on(func(m *simvendor.Machine) { m.Patch-- }), view.OldPatch},
 			"another image":          {on(func(m *simvendor.Machine) { m.Image++ }), view.WrongImage},
 			"an old report":          {with(cert, func([64]byte) (attest.Evidence, error) { return earlier.Evidence, nil }), view.OldReport},
-			"a bundle of version 1":  {key.Bundle(cert, quote), view.NoReport},
+			"a bundle of version 1":  {key.Bundle(cert.Certificate, quote), view.NoReport},
 			"an empty report":        {with(cert, func([64]byte) (attest.Evidence, error) { return attest.Evidence{}, nil }), view.NoReport},
 			"another vendor":         {with(cert, stranger.Reporter(honest)), view.NotGenuine},
 			"a chip never certified": {with(renamed, other), view.Uncertified},
@@ -160,7 +160,7 @@ func TestNobodyCanMakeAPhoneAcceptLess(t *testing.T) {
 func TestAFleetBeginsToDemandHardware(t *testing.T) {
 	forEachKind(t, func(t *testing.T, f *viewtest.Fleet) {
 		f.Root.Hardware = false
-		r, err := f.Verified(start).Admit(0, f.SeatKey(0).Bundle(f.Certificate(0), f.Quote(0, nodeKey, start)), start)
+		r, err := f.Verified(start).Admit(0, f.SeatKey(0).Bundle(f.Certificate(0).Certificate, f.Quote(0, nodeKey, start)), start)
 		if err != nil || r.Chip() != (evidence.Chip{}) || f.Recipient(0, nodeKey, start).Chip() != (evidence.Chip{}) {
 			t.Fatalf("before the demand, a seat must serve and no chip be named: %v", err)
 		}

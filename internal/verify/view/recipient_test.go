@@ -24,7 +24,7 @@ func TestBundles(t *testing.T) {
 		}
 	}
 	signed := func(by attest.Seat, cert func(*phone) attest.Certificate) func(*phone) []byte {
-		return func(p *phone) []byte { return p.SeatKey(by).Bundle(cert(p), p.Quote(seat, nodeKey, p.now)) }
+		return func(p *phone) []byte { return p.SeatKey(by).Bundle(cert(p).Certificate, p.Quote(seat, nodeKey, p.now)) }
 	}
 	anchor := func(d time.Duration) func(*phone) []byte {
 		return quote(func(p *phone, q *attest.Quote) { q.Checkpoint = p.Log.Checkpoint(p.now.Add(d)) })
