@@ -130,7 +130,7 @@ var attackScenes = []scene{
 				file: "internal/relay/tickets/tickets.go", sound: "held.used[id] = struct{}{}", broken: "",
 			}, {
 				name: "a relay vouches for any view", shows: shows(breaks(check.Fallbacks, "before a revocation")),
-				file: "internal/relay/relay.go", sound: " && !amend.WithdrawnSince(s.Manifest(), size)", broken: "",
+				file: "internal/relay/relay.go", sound: "!amend.WithdrawnSince(s.Manifest(), size)", broken: "(true || amend.WithdrawnSince(s.Manifest(), size))",
 			}},
 			{{
 				name: "a relay takes another's early data", shows: shows(breaks(check.MarkedDevices, "for another relay")),

@@ -20,7 +20,7 @@ var bugs = []struct {
 }{
 	{overlay.Patch{
 		Name: "the relay passes a turn after a revocation", File: "relay/relay.go",
-		Sound: " && !amend.WithdrawnSince(s.Manifest(), size)",
+		Sound: "!amend.WithdrawnSince(s.Manifest(), size)", Broken: "(true || amend.WithdrawnSince(s.Manifest(), size))",
 	}, map[string]string{
 		"phone/scenario":       "TestNoTurnPassesAnHonestRelayAfterARevocation",
 		"server/scenario/path": "TestAGuardedRequestPassesUntilAWithdrawalOrUntilTheRelayCannotTell",
