@@ -117,7 +117,7 @@ var attackScenes = []scene{
 		builds: []build{{{
 			name: "the phone splices a new start onto a lost answer", shows: shows(breaks(check.WrongAnswers, "not its answer")),
 			file: "internal/phone/question/fault.go", sound: "func (m *Machine) failHeld(now time.Time, f Facts, r *request, fault Fault) {",
-			broken: "func (m *Machine) failHeld(now time.Time, f Facts, r *request, fault Fault) { m.delivered = false",
+			broken: "func (m *Machine) failHeld(now time.Time, f Facts, r *request, fault Fault) { m.delivered, m.seat.strikes = false, maxSearch",
 		}}},
 	},
 	{
