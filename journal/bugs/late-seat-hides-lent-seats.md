@@ -11,3 +11,4 @@
 **Test.** `monitor.TestEveryUnsignedLoanAlertsAndNoSignedOneDoes`, on 48 seeded histories, and `TestATrialThatDipsTheFleetMayStillEnd`. Two earlier tests of attacks now expect `lent-seat` beside their other alerts.
 
 **The fix's first form** left a trial's seats out of the count once an unsigned seat had passed them, so a loan of half the other seats looked like the pool's own release. A second independent test, by a model, showed that (`signed-trial-hides-lent-seats`). They now count for the release that they came from, unless every seat has followed: `TestATrialsSeatsHideNoLoanOfALaterRelease`.
+It also took a move to a release that the pool had passed over for catching up (`skipped-release-is-lent-unseen`). That now alerts at once, if the pool never settled on it and no other seat runs it: `TestAReleaseThatThePoolPassedOverIsLentToNoSeat`.

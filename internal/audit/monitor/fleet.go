@@ -44,6 +44,8 @@ type fleet struct {
 	Mixed bool `json:"mixed,omitempty"`
 	// WentBack says that an alert has told of seats going back to Target.
 	WentBack bool `json:"went_back,omitempty"`
+	// Settled holds the Entry of each release that moves have made the pool's own.
+	Settled []uint64 `json:"settled,omitempty"`
 	// Trial is the latest release's.
 	Trial trial `json:"trial,omitzero"`
 	// Stints are those of the seats that have run a signed trial: the last of each.
@@ -123,7 +125,11 @@ func (a *audit) checkSeats(m *manifest.Manifest) {
 func (a *poolAudit) checkPool(m *manifest.Manifest) {
 	f, seen := a.Fleet, a.seen()
 	evicted, moved := a.followSeats(m)
-	a.adoptStints(a.only(m))
+	if a.adoptStints(a.only(m)); moved > 0 {
+		if own := a.ownRelease(a.only(m), a.logged().After); !slices.Contains(f.Settled, own) {
+			f.Settled = append(f.Settled, own)
+		}
+	}
 	f.noteEvictions(evicted, a.logged())
 	c := a.census(m)
 	f.Live = append(f.Live[max(len(f.Live)+1-historyLength, 0):], c.live)

@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"larchmere.example/blindlot/internal/verify/attest"
 	"larchmere.example/blindlot/internal/verify/manifest"
 )
@@ -32,8 +34,11 @@ func (a *poolAudit) noteMove(m *manifest.Manifest, mv move) (progress int) {
 	f, to := a.Fleet, mv.to.Measurement
 	returned := a.followStint(m, mv)
 	turned, fellBack := to != f.Target, returned || f.Trial.isLeftBy(mv)
-	if target := a.release(f.Target); target != nil && mv.from < mv.to.Entry && mv.to.Entry < target.Entry && mv.to.Entry <= a.ownRelease(a.last, a.logged().After) {
-		return 1 // It catches up with the pool, which says nothing of the seats that are ahead.
+	if a.catchesUp(mv) {
+		if !slices.Contains(f.Settled, mv.to.Entry) && a.seatsByRelease(a.last)[mv.to].Len() == 0 {
+			a.report(true, KindLent, "seat %d moved to release %s, which its pool has passed over", mv.seat, short(to))
+		}
+		return 1
 	}
 	// Only an alert speaks for the seats that follow. A move that raises none must not let them go back unreported.
 	f.WentBack = f.WentBack && !turned && !fellBack
@@ -56,6 +61,12 @@ func (a *poolAudit) noteMove(m *manifest.Manifest, mv move) (progress int) {
 	}
 	a.followTrial(m, mv)
 	return 1
+}
+
+// catchesUp reports whether a seat moves forward, but no further than its pool has come. That says nothing of the seats that are ahead.
+func (a *poolAudit) catchesUp(mv move) bool {
+	target := a.release(a.Fleet.Target)
+	return target != nil && mv.from < mv.to.Entry && mv.to.Entry < target.Entry && mv.to.Entry <= a.ownRelease(a.last, a.logged().After) && !a.isSigned(mv.seat, mv.to)
 }
 
 // isLeftBy reports whether a move takes a seat of the trial back to where it came from.

@@ -116,3 +116,16 @@ func TestAPoolMayFollowATrialOfMostOfItsSeats(t *testing.T) {
 	w.wait(11 * time.Minute)
 	w.wantAlerts(w.once())
 }
+
+func TestAReleaseThatThePoolPassedOverIsLentToNoSeat(t *testing.T) {
+	w := newWorld(t, 100)
+	w.rotate(0, 72*time.Hour, 1)
+	w.publish(w.NewRelease("second"))
+	w.publish(w.NewRelease("third"))
+	for seat := 0; seat < 99; seat += 11 {
+		w.wave(seat, seat+11, 0, 2)
+	}
+	w.wantAlerts(w.once())
+	w.wave(99, 100, 0, 1)
+	w.wantAlerts(w.once(), monitor.KindLent)
+}
