@@ -73,6 +73,7 @@ func TestALeaderThatAloneIsCutFromTheLedgerOrTheIssuersGivesWay(t *testing.T) {
 		t.Run(string(role), func(t *testing.T) {
 			fleet.Run(t, fleet.Options{}, func(f *fleet.Fleet) {
 				f.Part([]*fleet.Machine{f.Leader()}, f.Machines(role))
+				time.Sleep(5 * time.Second) // until the leader has forgotten which keys the issuers store
 				crash(f.Machines(mtls.Ledger))
 				awaitTokenEpoch(f, 2, 40*time.Second)
 				f.NewPhone(fleet.PhoneOptions{}).MustAsk()
