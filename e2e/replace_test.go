@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"larchmere.example/blindlot/internal/deploy/provision"
 	"larchmere.example/blindlot/internal/server/mtls"
 )
 
@@ -28,7 +29,15 @@ func TestTheAppTeamReachesRelaysUnderANewAuthority(t *testing.T) {
 	takeTurn(t)
 	f := startFleet(t, 1)
 	f.provision("rotate", "--party", "relays", "--key", "tls")
-	f.provision("activate", "--party", "relays", "--key", "tls")
+	f.provision("all")
+	proposal := f.Path("proposal.json")
+	succeed(t, "trust-root", "draft", "--config", f.Device(), "--from", f.Path("trust-root.proposed.json"), "--out", proposal)
+	for n := 1; n <= 2; n++ {
+		succeed(t, "trust-root", "sign", "--key", string(f.Secret(provision.App, provision.RootKeyFile(n))), proposal)
+	}
+	succeed(t, "trust-root", "publish", "--dir", f.dir, proposal)
+	// The relays show the new root a moment later. Device.json still has the first, which names only the old authority.
+	awaitResult(t, 0, "", "provision", "activate", "--topology", f.Topology(), "--dir", f.dir, "--party", "relays", "--key", "tls")
 	for _, relay := range f.processes(mtls.Relay) {
 		f.kill(relay.Name)
 		argv := relay.Argv
