@@ -98,12 +98,17 @@ func wayBack(status api.Status) (attest.Measurement, error) {
 
 func followRollout(ctx context.Context, op *api.Operator, order api.Rollout) error {
 	var last string
-	told := map[string]bool{"": true}
+	told, toldLate := map[string]bool{"": true}, false
 	began := time.Now()
 	p, err := op.AwaitRollout(ctx, order, func(s api.Status) {
 		if line := fmt.Sprintf("%s; %d of %d seats live", describeRollout(s.Rollout), s.Live, s.Seats); line != last {
 			fmt.Printf("%4.0fs  %s\n", time.Since(began).Seconds(), line)
 			last = line
+		}
+		if overrun := time.Duration(s.Rollout.Overrun); overrun >= time.Second && !toldLate {
+			fmt.Printf("%4.0fs  it cannot keep to --over, and will take at least %v more. Revoking the old release before it ends may take the fleet under its floor\n",
+				time.Since(began).Seconds(), overrun.Truncate(time.Second))
+			toldLate = true
 		}
 		if why := s.Rollout.HeldBack; !told[why] {
 			fmt.Printf("%4.0fs  held back: %s\n", time.Since(began).Seconds(), why)

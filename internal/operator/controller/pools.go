@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"slices"
 
+	"larchmere.example/blindlot/internal/base/config"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/operator/controller/health"
 	"larchmere.example/blindlot/internal/operator/controller/plan"
@@ -25,6 +26,7 @@ func (l *leader) describePool(part plan.Part, picture *health.Picture) api.PoolS
 	p.Unheard = part.Unheard(picture, false)
 	if p.Rollout != nil {
 		p.Rollout.HeldBack = part.Holdup(l.clock(), picture, limits)
+		p.Rollout.Overrun = config.Duration(part.Overrun(l.clock(), picture, limits))
 		p.Rollout.Cramped = part.Cramped(l.clock(), picture, limits)
 	}
 	return p

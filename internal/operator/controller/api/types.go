@@ -204,6 +204,8 @@ type Progress struct {
 	HeldBack string `json:"held_back,omitempty"`
 	// Cramped says that no more will until another seat is in service.
 	Cramped bool `json:"cramped,omitempty"`
+	// Overrun is the least time by which a running rollout will miss its order's Over, or zero.
+	Overrun config.Duration `json:"overrun,omitempty"`
 	// Failed seats did not come up on the release. They went back, but for the Stranded, which had no release to go to.
 	Failed   []attest.Seat `json:"failed,omitempty"`
 	Stranded []attest.Seat `json:"stranded,omitempty"`

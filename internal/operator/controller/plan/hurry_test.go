@@ -90,6 +90,22 @@ func TestANewLeaderGoesOnWithAProof(t *testing.T) {
 	}
 }
 
+func TestARolloutSaysAtOnceThatItWillMissItsTime(t *testing.T) {
+	t.Parallel()
+	for over, late := range map[time.Duration]bool{84 * time.Second: true, 10 * time.Minute: false} {
+		w := newSlowWorld(t, 63)
+		w.down = 7 * time.Second
+		w.rollout(api.Rollout{Release: releaseB})
+		w.await(api.Done)
+		w.rollout(api.Rollout{Release: releaseA, Back: true, Waves: 7, Over: config.Duration(over)})
+		said := w.fleet.Overrun(w.clock(), w.picture, w.limits)
+		took := w.until("all serve", func() bool { return w.liveOn(releaseA) == 63 })
+		if (said > 0) != late || said > max(took-over, 0) {
+			t.Errorf("given %v, it foresaw an overrun of %v, and took %v", over, said, took)
+		}
+	}
+}
+
 // Each seat drains in full, and three prove the release first, though it has just served.
 func TestKnownIssueAnUrgentRollbackRunsOverItsTime(t *testing.T) {
 	t.Parallel()

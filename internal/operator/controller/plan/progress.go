@@ -91,6 +91,27 @@ func (f *Fleet) Holdup(now time.Time, picture *health.Picture, limits Limits) st
 	return ""
 }
 
+// Overrun returns the least time by which a running rollout will miss the time that it was given, or zero.
+// Each live seat that answers must drain and restart, and only the seats above the floor can do so together.
+func (f *Fleet) Overrun(now time.Time, picture *health.Picture, limits Limits) time.Duration {
+	r := f.Rollout
+	if !r.running() || r.Over == 0 {
+		return 0
+	}
+	p, waiters := f.newStep(now, picture, limits), 0
+	for i, s := range f.Seats {
+		if s.Move == waiting && s.live() && f.inService(i) && p.well(i) {
+			waiters++
+		}
+	}
+	if waiters == 0 {
+		return 0
+	}
+	together := max(f.InService()-limits.Floor, 1)
+	end := now.Add((limits.Drain + f.Restart) * time.Duration(waiters) / time.Duration(min(together, waiters)))
+	return max(end.Sub(time.UnixMilli(r.Began).Add(r.Over)), 0)
+}
+
 // Cramped reports whether a running rollout has done all that it can until the operator puts another seat into service.
 func (f *Fleet) Cramped(now time.Time, picture *health.Picture, limits Limits) bool {
 	if !f.Rollout.running() || f.InService() > limits.Floor || picture.Partial {
