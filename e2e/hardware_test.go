@@ -104,6 +104,7 @@ func TestAFleetOfChipsIsEnrolledPatchedAndAudited(t *testing.T) {
 	succeed(t, "evidence", "simulate", "--out", collateral, "--revoke", "4")
 	awaitResult(t, 1, "seats 4: revoked", monitor...)
 	awaitResult(t, 1, "seats 4: revoked", draft...)
+	awaitResult(t, 1, "seats 4: revoked", append(draft, "--despite", "4")...)
 	succeed(t, "seat", "retire", "--dir", f.dir, "4")
 	awaitResult(t, 0, "patch floor", draft...)
 	succeed(t, "evidence", "simulate", "--out", collateral, "--days", "0")

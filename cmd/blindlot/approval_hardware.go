@@ -165,6 +165,9 @@ func (e *hardwareEdit) check(ctx context.Context, next *manifest.Approval, log *
 		problems = append(problems, survey.Problem{Seats: unseen, Err: errors.New("not live, so not checked against the stricter terms; if off shift, draft when the whole roster serves")})
 	}
 	for _, p := range problems {
+		if errors.Is(p.Err, collateral.ErrRevoked) {
+			return fmt.Errorf("nothing was written, for %v\nPhones accept a revoked device, so --despite would leave those seats in. Take them out with \"seat retire\" or --drop-seats", p)
+		}
 		failing, lines = failing.With(p.Seats), append(lines, p.String())
 	}
 	if failing.Without(e.despite).Len() == 0 {

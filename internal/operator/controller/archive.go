@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"larchmere.example/blindlot/internal/base/durable/sweep"
 	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/base/slow"
 	"larchmere.example/blindlot/internal/operator/controller/api"
@@ -61,6 +62,7 @@ func KeepArchive(ctx context.Context, desk, dir string, once bool, env serve.Env
 	if a.archive, err = log.OpenArchive(dir); err != nil {
 		return 0, err
 	}
+	sweep.Tree(a.binaries.dir) // A run that was killed may have left most of a binary.
 	env.Metrics.MustRegister(a.size)
 	env.Ready("archive", func() error { _, err := a.standing(); return err })
 	following, stop := context.WithCancel(ctx)

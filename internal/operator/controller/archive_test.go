@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -103,6 +105,22 @@ func TestOneRunOfTheArchiveTrustsNoReplicaThatIsCutOff(t *testing.T) {
 	serveFrozen(t, desk, cutOff, cutOff, frozenReplica{size: 5})
 	if size, err := KeepArchive(t.Context(), desk, t.TempDir(), true, quietEnv()); size != 5 || err == nil {
 		t.Errorf("with no majority it holds %d entries, and says %v", size, err)
+	}
+}
+
+func TestTheArchiveRemovesWhatAKilledRunLeftOfABinary(t *testing.T) {
+	t.Parallel()
+	desk, dir := t.TempDir(), t.TempDir()
+	serveFrozen(t, desk, frozenReplica{size: 3}, frozenReplica{size: 3}, frozenReplica{size: 3})
+	partial := filepath.Join(dir, "binaries", ".0a.tmp123")
+	if err := errors.Join(durable.MkdirAll(filepath.Dir(partial)), os.WriteFile(partial, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := KeepArchive(t.Context(), desk, dir, true, quietEnv()); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(partial); err == nil {
+		t.Error("it is still there")
 	}
 }
 

@@ -37,7 +37,7 @@ func Restore(ctx context.Context, cfg Config, env serve.Env, a *Archive, app Reb
 	}
 	err = withDisk(cfg, func(file *wal.File, disk consensus.Disk) error {
 		if disk.Snapshot.GetMetadata().GetIndex() > 0 || len(disk.Entries) > 0 || file.Dropped > 0 || file.OtherSize {
-			return fmt.Errorf("%s already holds a log replica", cfg.DataDir)
+			return fmt.Errorf("%s already holds a log replica. If a restore that was interrupted made it, that restore is done: start the replica", cfg.DataDir)
 		}
 		if err := checkLogIsDown(ctx, cfg); err != nil {
 			return err
