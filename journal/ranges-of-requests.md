@@ -7,6 +7,9 @@ The node passed on values that its servers mishandle, took an event for a token,
 Package `model/ranges` has each option's range for each server. It began in `wire/chat`, but the phone links that, and has no lines to spare. A test holds the phone's own check to the table. A value with a plain meaning is mapped, and any other is refused by name. To narrow the allow-list itself would have refused, on llama.cpp, biases and temperatures that it serves.
 `testkit/oddrequests` reads the same table, so a new option's ends are tried without anybody remembering to. It also makes seeded requests, which `e2e` plays beside a steady chat.
 
+Three minutes on llama.cpp played 2,400 requests, and five on vLLM 200, on a machine that was several times oversubscribed. No server ended. The steady chat waited at most 1.1 s and 14 s.
+The first run on vLLM showed that it takes 128 `stop_token_ids`, where the table said 4,096. Two failures on llama.cpp were the test's own: a phone with a deadline of 5 ms gives up just before it, so the test now cancels.
+
 ## Telling merged tokens apart
 
 | Option | Why not |
