@@ -60,6 +60,8 @@ So are its paths and the names of its tests: older entries come from before the 
 - [senders-seats](senders-seats.md): One seat a day for each sender's unnamed chats
 - [senders-queue](senders-queue.md): A batch job at one seat, and its cache
 - [shelf](shelf.md): 200,000 open chats on one client
+- [one-way-for-each-rule](one-way-for-each-rule.md): One way for each of the phone's rules
+- [faithful-files](faithful-files.md): One Go program checks and completes each converted file
 
 ## A question's path
 
@@ -114,6 +116,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [unread-calls-are-refused](unread-calls-are-refused.md): Tools whose calls the node cannot read are refused
 - [calls-without-guessing](calls-without-guessing.md): Reading calls without guessing
 - [patterns-that-go-reads](patterns-that-go-reads.md): Patterns may use what Go reads
+- [ranges-of-requests](ranges-of-requests.md): The ranges of requests
 
 ## The ledger and the log
 
@@ -146,6 +149,9 @@ So are its paths and the names of its tests: older entries come from before the 
 - [one-bucket](one-bucket.md): One bucket, and a door for hellos
 - [under-the-knee](under-the-knee.md): Holding an overload just under the knee
 - [lost-data-that-stays](lost-data-that-stays.md): Why each remaining case of lost data stays
+- [seals-across-lives](seals-across-lives.md): Keeping a shard's tokens through planned stops and one crash
+- [vouchers](vouchers.md): Vouchers for what is left of a slot
+- [where-a-token-can-be-spent](where-a-token-can-be-spent.md): When the token key changes, and where it can be spent
 
 ## Running a fleet
 
@@ -260,3 +266,4 @@ So are its paths and the names of its tests: older entries come from before the 
 - [workloads-again](workloads-again.md): Every small workload played again, and pairs after one pause
 - [last-timings](last-timings.md): Every target beside its newest figure, and the last runs
 - [earlier-figures](earlier-figures.md): Figures that left the manual
+- [the-adversary](the-adversary.md): Testing the phone against servers that see each draw

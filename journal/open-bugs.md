@@ -1,6 +1,6 @@
 # Each open bug and its test
 
-The [README](../README.md#known-issues) lists the five worst open bugs. [A page](../docs/known-issues.md) has the rest, and apart from them the limits that no fix can remove. They were one list, in which a reader could not tell what is worth waiting for.
+The [README](../README.md#known-issues) lists the worst open bugs. [A page](../docs/known-issues.md) has the rest, and apart from them the limits that no fix can remove. They were one list, in which a reader could not tell what is worth waiting for.
 
 A fault counts as a limit only if removing it would break a promise, or it lies in a program that we cannot change. A failed attempt, or a fix that we chose not to build, leaves it a bug.
 A fault that breaks a promise stays among the bugs even with a proof. A model did the sorting, from the journal's arguments, and a second one checked it.
@@ -11,6 +11,18 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 
 | Bug | Expected to fail | Why it is open |
 |---|---|---|
+| A server at its limit breaks open answers | Scripts `busy-relay-drops-sound-phones`, `busy-gateways-break-open-answers`, `booked-answers-break-at-their-deadlines` | Not tried yet. Timers blame a peer for their own process's lateness, and admission books places that are too late |
+| Full networks, and a late platform | Scripts `full-relay-network-answers-few`, `full-issuer-networks-answer-nobody`, `full-gateway-uplinks-stall-open-answers`, `late-platform-evicts-sound-seats` | Not tried yet. Admission counts no bytes |
+| The drill's own limits | Scripts `drill-gives-uploads-too-few-processes`, `late-light-phones-fail-as-the-product` | Not tried yet |
+| A shared proxy strands its users | Scripts `rollback-strands-senders`, `named-chats-stay-on-a-lost-node`, `unnamed-chats-spend-named-chats-redraws` | Not tried yet. Any cure must give servers no choice |
+| Every gateway loses its disk | `fleet.NothingIsAnsweredAfterEveryGatewayLosesItsDisk` | [Traced](bugs/lost-gateway-key-breaks-open-answers.md) |
+| Small quotas beside a stopped shard | `issuer.AStoppedShardHoldsBackAWholeSmallQuota` | [Two designs, neither built](vouchers.md) |
+| A crash and a stop within one join | `sim.ACrashAndAStopWithinOneJoinBreakAShardOfThree` | [The rest of a fix](seals-across-lives.md) |
+| A full list of bars | Script `stolen-issuer-fills-bars-for-good` | It needs orders that the operator signs. A bound on peers' lists would also keep the operator's orders from spreading |
+| A second kill loses a batch | Script `second-kill-voids-open-order` | [The rest of a fix](bugs/stop-throws-away-a-batch.md) |
+| An urgent rollback | `plan.AnUrgentRollbackRunsOverItsTime` | Traced to each seat's drain and three seats' proofs, and not built |
+| A parser drops a merged mark | `model.AParserDropsAQuotedMarkFromAMergedEvent` | [The rest of a fix](bugs/vllm-drops-quoted-mark.md) |
+| What is left of the fixes for files, the phone, model servers, the ledger and the operator's tools | **None** for the other lines of the page on those | [Files](faithful-files.md), [the phone](one-way-for-each-rule.md), [model servers](ranges-of-requests.md), [seals](seals-across-lives.md), [keys](where-a-token-can-be-spent.md) |
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | Script `browser-loses-two-relays` | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
 | Failures on overloaded machines | **None.** Each showed in one or two large runs | Not traced: [12,000 streams](growth.md), [uploads](bugs/part-goes-to-the-next-node.md), [an upgrade](final-check.md) |

@@ -4,12 +4,18 @@ One entry for each fault: who found it, how it showed, its cause, the fix or the
 The finders were models, testing the unchanged programs. [One entry](../open-bugs.md) lists what is still open, with each bug's test.
 
 - [a-clock-that-leads-the-kernel](a-clock-that-leads-the-kernel.md): A clock that leads the kernel's looked like a queue
+- [abandoned-named-answer-holds-rollout](abandoned-named-answer-holds-rollout.md): A rollout waited ten minutes a seat for answers that nobody read
 - [absent-phone-stalls-relays](absent-phone-stalls-relays.md): One long-absent phone stopped every other
+- [added-machine-keeps-stolen-one-in](added-machine-keeps-stolen-one-in.md): A new machine got a stolen one's name and key
+- [added-machines-get-anothers-address](added-machines-get-anothers-address.md): New machines got the last one's `admin_host`
+- [added-seats-join-a-trial](added-seats-join-a-trial.md): Seats that were added during a trial joined it
+- [added-seats-keep-old-shifts](added-seats-keep-old-shifts.md): Seats that were added to a pool with shifts did not serve
 - [allof-as-object-crashes-server](allof-as-object-crashes-server.md): An `allOf` that was an object crashed the model server
 - [allof-forces-the-answer](allof-forces-the-answer.md): An `allOf` of several objects forced another answer than the model's
 - [allof-makes-any-value-an-object](allof-makes-any-value-an-object.md): An `allOf` of anything but objects could only be `{}`
 - [ansi-file-is-misread](ansi-file-is-misread.md): A file that was not UTF-8 was misread in silence
 - [answer-loses-its-first-space](answer-loses-its-first-space.md): An answer lost its first white space under a template with reasoning
+- [answer-names-next-release](answer-names-next-release.md): An answer named a release that had not written it
 - [answers-break-with-no-fault](answers-break-with-no-fault.md): Answers broke under load with no fault
 - [any-value-becomes-object](any-value-becomes-object.md): A value of any type could only be an object
 - [archive-never-checks-itself](archive-never-checks-itself.md): An archive with a flipped bit was called whole
@@ -30,23 +36,30 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [balancers-resets-look-like-overload](balancers-resets-look-like-overload.md): A misconfigured balancer's resets looked like overload
 - [begun-hello-is-reset-first](begun-hello-is-reset-first.md): A relay reset resumes over TCP, and took every other hello
 - [begun-json-after-words-is-missed](begun-json-after-words-is-missed.md): JSON that the app had begun after other text was not seen as begun
+- [bequest-on-a-stopped-shard](bequest-on-a-stopped-shard.md): An issuer's restart beside a stopped shard held back quota of the sound one
 - [binding-takes-done-for-finish](binding-takes-done-for-finish.md): The mobile binding took a bare `[DONE]` for a finished chat
 - [blame-for-a-crash](blame-for-a-crash.md): A crash was blamed on innocent questions
 - [blank-last-message-mixes-reasoning](blank-last-message-mixes-reasoning.md): After a blank last message, reasoning passed for the answer, or the answer for reasoning
 - [blip-halts-sound-rollout](blip-halts-sound-rollout.md): A cut of 4 s at one machine halted a sound rollout
 - [braces-fail-beside-bare-calls](braces-fail-beside-bare-calls.md): Words with a brace failed beside tools, under a template like Llama 3's
 - [brackets-in-a-result-are-rejected](brackets-in-a-result-are-rejected.md): A tool's plain text was rejected as nested JSON
+- [break-after-rotation](break-after-rotation.md): A break soon after a rotation failed questions with `token-expired`
+- [break-did-not-wait-for-a-stopped-replica](break-did-not-wait-for-a-stopped-replica.md): A shard broke while a replica with a seal was still stopped
+- [brief-busy-blocks-sender](brief-busy-blocks-sender.md): One `busy` held a sender for 50 s beside free slots
 - [browser-runs-out-of-connections](browser-runs-out-of-connections.md): A browser's answers failed when its connections ran out
+- [burst-expires-in-storage-queue](burst-expires-in-storage-queue.md): A burst of questions expired together in the storage's queue
 - [burst-fails-questions](burst-fails-questions.md): A burst failed questions that there was time for
 - [busy-issuer-forgets-credit](busy-issuer-forgets-credit.md): A busy issuer forgot an account's credit
 - [cache-test-without-a-hit](cache-test-without-a-hit.md): One seed of the prompt cache's test had no hit
 - [call-name-holds-control-token](call-name-holds-control-token.md): A call's or tool's name was read as control tokens
 - [call-passes-for-words](call-passes-for-words.md): A whole call passed for a finished answer in words
+- [calls-give-up-at-the-wrong-time](calls-give-up-at-the-wrong-time.md): Calls gave up too early, or blamed the user's network
 - [canary-becomes-current](canary-becomes-current.md): A trial on one seat became the fleet's release
 - [canary-pages-while-all-is-answered](canary-pages-while-all-is-answered.md): `CanaryUnanswered` fired while every question was answered
 - [cancel-overtakes-question](cancel-overtakes-question.md): A cancel that overtook its question was forgotten
 - [cancel-waits-for-a-dead-relay](cancel-waits-for-a-dead-relay.md): A cancel waited 3 s for a relay that had gone
 - [cancelled-chat-leaves-guard](cancelled-chat-leaves-guard.md): A chat that was given up left the cache's guard too early
+- [canvas-sends-stripes](canvas-sends-stripes.md): A browser that resists fingerprinting sent noise for each page
 - [catching-up-seat-marked-restarting](catching-up-seat-marked-restarting.md): A dead seat that was owed a release was marked as restarting for good
 - [catching-up-unwatched](catching-up-unwatched.md): Nothing watched a seat that caught up with a finished rollout
 - [changing-witnesses](changing-witnesses.md): A replica that lacked the new witness kept the lead, and stopped the fleet
@@ -59,16 +72,21 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [clear-and-animated-pictures](clear-and-animated-pictures.md): The model saw a clear PNG as black, and one frame of an animation
 - [clock-jump-drops-draw](clock-jump-drops-draw.md): A step of the clock dropped a prepared draw for free
 - [close-drops-second-cancel](close-drops-second-cancel.md): Closing a client dropped its second cancel
+- [closed-client-buys-tokens](closed-client-buys-tokens.md): A closed client bought tokens
 - [closing-races-cancel](closing-races-cancel.md): Closing a client just after a cancel left the node writing
 - [cold-start-waits-for-third-spender](cold-start-waits-for-third-spender.md): A cold start waits for a third spender
 - [conditional-property-cannot-be-written](conditional-property-cannot-be-written.md): A property under `then`, or one that was only required, could never be written
 - [conditions-double-a-tool](conditions-double-a-tool.md): Each conditional rule doubled a tool
 - [control-tokens-in-text](control-tokens-in-text.md): Users' text was read as the model's control tokens
+- [conversion-stops-the-fleet](conversion-stops-the-fleet.md): A conversion to hardware went through though most seats failed its terms
+- [copy-restarted-beside-a-wavering-disk](copy-restarted-beside-a-wavering-disk.md): A replica could never finish copying a peer whose disk was slow now and then
 - [crash-costs-given-up-batch](crash-costs-given-up-batch.md): An issuer's crash cost the batch of a request that had been given up
 - [crash-forgets-a-joint-start](crash-forgets-a-joint-start.md): A ledger replica that crashed in a joint start forgot that start
 - [crash-forgets-an-old-peer](crash-forgets-an-old-peer.md): A ledger replica that crashed before it had voided forgot that its peer was old too
 - [crash-in-redraw-empties-budget](crash-in-redraw-empties-budget.md): A crash while a redraw was saved cost the others
+- [crash-in-rollout-ends-sound-replica](crash-in-rollout-ends-sound-replica.md): In a rollout, one server's crash broke the answers on the other
 - [crash-looks-like-the-users-fault](crash-looks-like-the-users-fault.md): After a crash, released phones no longer said that the question may be sound
+- [crash-loop-uses-every-key](crash-loop-uses-every-key.md): A shard's crash loop used up the hour's keys
 - [crash-loses-peers-credit](crash-loses-peers-credit.md): An issuer's crash also loses its peers' credit
 - [crash-outruns-spare-slots](crash-outruns-spare-slots.md): An issuer's crash still cost failed batches on a slow disk
 - [crash-restarts-neighbour-seats](crash-restarts-neighbour-seats.md): One node's crash restarted its platform's other seats
@@ -82,6 +100,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [cut-off-platform-starts-revoked-release](cut-off-platform-starts-revoked-release.md): A platform that was cut off started a revoked release
 - [cut-tool-call](cut-tool-call.md): A cut tool call passed for a finished one
 - [damaged-disks-renew-a-quota](damaged-disks-renew-a-quota.md): Two damaged ledger disks renew an account's quota
+- [damaged-files-pass-for-whole](damaged-files-pass-for-whole.md): Damaged PDFs, HEICs and recordings passed for whole
 - [damaged-monitor-forgets-ahead](damaged-monitor-forgets-ahead.md): A damaged state lost the checkpoints that were ahead
 - [damaged-proof-stays-evidence](damaged-proof-stays-evidence.md): A damaged proof stayed as evidence against an honest log
 - [dead-branch-holds-reclaim](dead-branch-holds-reclaim.md): A leader offered a dead branch for ever
@@ -89,6 +108,8 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [dead-fleet-locks-out-approvals](dead-fleet-locks-out-approvals.md): A dead fleet locked out the approval that would mend it
 - [dead-issuers-everywhere-burn-redraws](dead-issuers-everywhere-burn-redraws.md): An outage of every region's issuers spent all of a device's redraws
 - [dead-nameserver-freezes-provider-keys](dead-nameserver-freezes-provider-keys.md): One dead nameserver kept an issuer from reading the provider's keys
+- [dead-region-stays-open](dead-region-stays-open.md): A region that could take no token stayed open
+- [dead-replica-stalls-rollout](dead-replica-stalls-rollout.md): One dead model server stalled the fleet's rollout
 - [dead-tunnels-hold-a-question](dead-tunnels-hold-a-question.md): Connections that led nowhere held a question for 4 s
 - [dead-wallet-fails-questions](dead-wallet-fails-questions.md): A wallet of dead tokens failed question after question
 - [deaf-leader-closes-sound-region](deaf-leader-closes-sound-region.md): A leader that could not hear one region closed its sound pool
@@ -112,12 +133,15 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [early-spender-shows-only-one-disk](early-spender-shows-only-one-disk.md): A spender that was there when two old ledger disks started showed only the one that it reached
 - [ed25519-jwt-signs-out](ed25519-jwt-signs-out.md): A JWT that says `Ed25519` signed its user out
 - [edited-history-draws-again](edited-history-draws-again.md): A chat whose history the app edited drew again at every turn
+- [effort-changes-the-prompt](effort-changes-the-prompt.md): The node checked another prompt than the one that an effort gave
 - [embedding-dimensions](embedding-dimensions.md): `dimensions` was ignored
 - [embedding-holds-up-chats](embedding-holds-up-chats.md): One small embedding made every new chat wait
 - [embeddings-batch](embeddings-batch.md): One batch of embeddings ended two nodes
+- [embeddings-overrun-memory](embeddings-overrun-memory.md): Embeddings took many times a node's memory for answers
 - [embeddings-share-cache](embeddings-share-cache.md): One phone could confirm a guess at another's question through embeddings
 - [emptied-raft-file-never-starts](emptied-raft-file-never-starts.md): A log replica whose file went back while it ran never started again
 - [empty-arguments-rejected](empty-arguments-rejected.md): A chat was rejected for an earlier call with no arguments
+- [empty-issuers-lift-a-bar](empty-issuers-lift-a-bar.md): Two empty issuers lifted every bar
 - [empty-log-asks-witnesses](empty-log-asks-witnesses.md): A new fleet often never started on busy cores
 - [empty-peer-claims-witnesses](empty-peer-claims-witnesses.md): A follower that was behind claimed that the witnesses cosigned for it
 - [enum-hangs-node](enum-hangs-node.md): A large enum in a union hangs a node
@@ -174,6 +198,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [greetings-and-drafts-confirm-guesses](greetings-and-drafts-confirm-guesses.md): Greetings and drafts confirmed a guess at another user's words
 - [ground-hides-labels](ground-hides-labels.md): The node painted a chart's labels out
 - [grouped-digits-change-numbers](grouped-digits-change-numbers.md): A model whose tokens hold several digits had a call's number changed
+- [growing-ledger-burns-keys](growing-ledger-burns-keys.md): One pause in a growing ledger used up the hour's keys
 - [guessed-opening-gets-the-secret](guessed-opening-gets-the-secret.md): A stranger at a shared proxy could confirm a guess at a chat's opening
 - [half-a-part-watches-the-node](half-a-part-watches-the-node.md): A relay watches a node with half of an upload
 - [halt-sends-seat-back-twice](halt-sends-seat-back-twice.md): A halt sent a seat back twice, to the release that had failed on it
@@ -202,6 +227,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [higher-class-gets-less-than-its-quota](higher-class-gets-less-than-its-quota.md): An account that moved to a higher class got less than its quota
 - [hours-denial-wins-draw](hours-denial-wins-draw.md): An hour's denial won a chat a new draw
 - [http-uploads-fill-a-nodes-link](http-uploads-fill-a-nodes-link.md): A flood of uploads over HTTP took four times the memory
+- [hung-disk-blocks-relays-renewal](hung-disk-blocks-relays-renewal.md): One hung log disk kept every relay from its renewal
 - [hung-disk-keeps-gateway-from-keys](hung-disk-keeps-gateway-from-keys.md): A gateway whose disk hung got no new key or address
 - [hung-disk-stays-ready](hung-disk-stays-ready.md): A server whose disk had hung said `ready`
 - [hung-disks-stop-slow-log](hung-disks-stop-slow-log.md): A long hang stopped a log with slow clocks for good
@@ -215,8 +241,10 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [interrupted-rotation-loses-log-key](interrupted-rotation-loses-log-key.md): After an interrupted `provision rotate`, its own advice deleted the log's key
 - [issuer-clock](issuer-clock.md): One issuer's wrong clock signed users out, and spent tomorrow's quota
 - [issuer-takes-half-a-chain](issuer-takes-half-a-chain.md): An issuer took a renewed certificate that lacked its chain
+- [item-id-reads-anothers-answer](item-id-reads-anothers-answer.md): An item's ID gave another sender's answer
 - [joined-mp3-loses-its-sound](joined-mp3-loses-its-sound.md): Of two joined MP3 files the model heard only the first
 - [jvm-never-exits](jvm-never-exits.md): A JVM did not exit after `close`
+- [jwt-without-sub-confirms-guess](jwt-without-sub-confirms-guess.md): JWTs with no subject were all one sender
 - [keep-floor-counts-other-shift](keep-floor-counts-other-shift.md): `--keep-floor` counted the seats of another shift
 - [keep-floor-ignores-patch-floor](keep-floor-ignores-patch-floor.md): `--keep-floor` ignored a new patch floor
 - [keep-floor-race](keep-floor-race.md): Two orders with `--keep-floor` took the fleet under its floor
@@ -228,18 +256,23 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [kotlin-timeout-waits-for-thread](kotlin-timeout-waits-for-thread.md): In Kotlin a timeout did not bound a call that waited for a thread
 - [langchain-drops-unstored-reasoning](langchain-drops-unstored-reasoning.md): LangChain lost the reasoning when `store` was false
 - [large-bundle-marks-its-seat](large-bundle-marks-its-seat.md): A hostile seat could mark itself with a large bundle
+- [large-named-answer-fails-every-retry](large-named-answer-fails-every-retry.md): A large named answer failed at every retry, or came from another region
 - [largest-zone-dead-restart-stops-shard](largest-zone-dead-restart-stops-shard.md): A planned restart stops a shard once the largest zone is dead
 - [last-seat-left-crashing](last-seat-left-crashing.md): The last seat of a rollout was left crashing, and not named
 - [last-seat-out-fails-rollout](last-seat-out-fails-rollout.md): `release rollout` gave up on a rollout that was done a second later
+- [last-token-leaves-sound-region](last-token-leaves-sound-region.md): A phone whose last token lay on a stopped shard paid to leave a sound region
 - [late-answer-frees-retry](late-answer-frees-retry.md): An answer that came just before the app's limit freed its retry
 - [late-chunks-group-answers](late-chunks-group-answers.md): A relay could group the answers of a seat that was a little late
 - [late-copy-undoes-later-order](late-copy-undoes-later-order.md): A late copy of an acknowledged order undid a later one
+- [late-cosigned-key](late-cosigned-key.md): A key that was cosigned late locked phones out at the next rotation
 - [late-nodes-are-blamed](late-nodes-are-blamed.md): A gateway blamed live seats when all were late together
 - [late-replica-voids-new-epoch](late-replica-voids-new-epoch.md): The slower of two damaged replicas voided the new epoch too
+- [late-seat-hides-lent-seats](late-seat-hides-lent-seats.md): The monitor judged a pool by its last move
 - [late-spender-ignored](late-spender-ignored.md): A gateway that knew nothing vouched for two old ledger disks
 - [late-spender-recalls-refilled-replica](late-spender-recalls-refilled-replica.md): A late spender made a refilled replica pass for damaged
 - [late-storage-takes-the-blame](late-storage-takes-the-blame.md): A question that its region had failed ended in `storage-failed`
 - [late-witnesses-ahead-stop-log](late-witnesses-ahead-stop-log.md): Two witnesses on a dead branch stranded each one that restarted
+- [leader-deaf-to-ledger-or-issuers](leader-deaf-to-ledger-or-issuers.md): A leader that alone was cut from the ledger or the issuers kept the lead
 - [ledger-outage-blocks-resumes](ledger-outage-blocks-resumes.md): A gateway with no ledger got no resumes
 - [ledger-pause-loses-quota](ledger-pause-loses-quota.md): A pause of the ledger cost an account its quota
 - [ledger-replica-under-a-new-name](ledger-replica-under-a-new-name.md): A ledger replica under a new name never joined, and the next restart stopped its shard
@@ -255,11 +288,13 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [log-without-witnesses-idles-deputies](log-without-witnesses-idles-deputies.md): A log that lost only its way to the witnesses stopped every question
 - [logprobs-repeat-prefill](logprobs-repeat-prefill.md): With `logprobs` and tools, an answer repeated its given start
 - [lone-allof-drops-its-neighbours](lone-allof-drops-its-neighbours.md): An `allOf` with one member dropped the type and range beside it
+- [long-chats-cost-before-refusal](long-chats-cost-before-refusal.md): Chats that were far too long wedged the node, and swelled vLLM
 - [long-name-crashes-server](long-name-crashes-server.md): One long name of a property crashed the model server
 - [long-no-proxy-stops-npm](long-no-proxy-stops-npm.md): A long `NO_PROXY` kept the npm package from starting
 - [long-pause-costs-a-batch](long-pause-costs-a-batch.md): A long pause of the ledger costs an account the batch that it had asked for
 - [long-prompts-keep-seat](long-prompts-keep-seat.md): A server that fails only prompts longer than any it has answered keeps its seat
 - [long-refusal-wedges-relay](long-refusal-wedges-relay.md): One long refusal wedged a relay's link
+- [long-word-ends-llama](long-word-ends-llama.md): A word of 40,000 letters crashed llama.cpp
 - [longer-dead-branch-hides-kept-entries](longer-dead-branch-hides-kept-entries.md): A longer dead branch hid the entries that five witnesses kept
 - [longer-route-to-gateways-throttles-relays](longer-route-to-gateways-throttles-relays.md): Distance was taken for a queue
 - [lost-config-lets-regions-swap](lost-config-lets-regions-swap.md): Without a log replica's config, provisioning let another region come first
@@ -268,6 +303,8 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [lost-disk-in-log-outage-gets-no-keys](lost-disk-in-log-outage-gets-no-keys.md): A machine that lost its disk while the log was down got no keys
 - [lost-disk-outranks-cosigned-entries](lost-disk-outranks-cosigned-entries.md): A lost disk that turned up outranked cosigned entries
 - [lost-disks-take-names-of-releases](lost-disks-take-names-of-releases.md): A reclaim or a restore forgot the name of every release
+- [lost-gateway-key-breaks-open-answers](lost-gateway-key-breaks-open-answers.md): Open answers break after every gateway has lost its disk (open)
+- [lost-log-pipe-kills-proxy](lost-log-pipe-kills-proxy.md): A lost log pipe ended the proxy
 - [lost-packet-is-taken-for-silence](lost-packet-is-taken-for-silence.md): Over QUIC, the wait for a lost packet was taken for silence
 - [lost-replies-cost-quota](lost-replies-cost-quota.md): Lost replies cost quota
 - [lost-zone-freezes-answers](lost-zone-freezes-answers.md): A lost zone froze answers for 16 s
@@ -275,6 +312,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [machine-replaced-in-upgrade-accepted](machine-replaced-in-upgrade-accepted.md): A machine that was replaced during an upgrade was still accepted
 - [machines-from-wrong-secrets](machines-from-wrong-secrets.md): `provision machines` handed out retired keys
 - [maintenance-undoes-halted-rollback](maintenance-undoes-halted-rollback.md): After a halted rollback, maintenance put a seat back on the bad release
+- [many-biases-end-vllm](many-biases-end-vllm.md): One request with 1,025 biases ended two vLLM nodes of three
 - [mapped-write-changes-weights](mapped-write-changes-weights.md): Weights that were written through a mapping were served under the approved measurement
 - [marked-certificate-refused](marked-certificate-refused.md): A chip's certificate in PEM was refused as Windows saves it
 - [measured-folder-grows](measured-folder-grows.md): Files added to a measured folder were never noticed
@@ -282,9 +320,13 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [mention-becomes-a-call](mention-becomes-a-call.md): A model that only mentioned its mark for calls was forced to call a tool
 - [merge-keeps-only-the-last-property](merge-keeps-only-the-last-property.md): A subtype that restated a property lost its base's schema for it
 - [merged-bounds-keep-the-looser](merged-bounds-keep-the-looser.md): An inclusive bound hid a tighter exclusive one
+- [merged-events-move-stops](merged-events-move-stops.md): A pause of vLLM moved a stop, and broke an answer with log probabilities
 - [merged-tool-calls](merged-tool-calls.md): Two tool calls were merged into one
+- [micrograms-become-milligrams](micrograms-become-milligrams.md): A PDF's "50 µg" reached the model as "50 mg"
 - [midnight-empties-status](midnight-empties-status.md): A question at midnight made Status say all day that none was left
+- [midnight-restart-dropped-credit](midnight-restart-dropped-credit.md): An issuer's restart over midnight dropped yesterday's credit
 - [mistaken-order-moves-the-way-back](mistaken-order-moves-the-way-back.md): An order that moved no seat sent the next rollback two releases back
+- [mistyped-relays-strand-a-region](mistyped-relays-strand-a-region.md): A trust root could strand one region's apps
 - [model-is-shown-another-schema](model-is-shown-another-schema.md): Some models were shown another schema than the app wrote
 - [monitor-blind-to-held-fleet](monitor-blind-to-held-fleet.md): The monitor excused a fleet that was held at 70%, for as long as the operator liked
 - [monitor-blind-to-night-downgrade](monitor-blind-to-night-downgrade.md): The monitor missed a downgrade of sleeping seats
@@ -305,10 +347,13 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [mp3-cut-and-tags](mp3-cut-and-tags.md): An MP3 lost the end of its sound
 - [mp3-inside-wav](mp3-inside-wav.md): An MP3 inside a WAV is rejected for a false reason
 - [mp3-tags-survive](mp3-tags-survive.md): An MP3 kept the tags in its middle and at its end
+- [named-answer-goes-to-another-chat](named-answer-goes-to-another-chat.md): A named answer went to another caller
+- [named-answers-slow-a-browser](named-answers-slow-a-browser.md): In a browser, each named answer slowed every later question
 - [named-speaker-merged](named-speaker-merged.md): A named speaker was merged with unnamed ones
 - [nested-allof-doubles-the-prompt](nested-allof-doubles-the-prompt.md): Each level of `allOf` doubled a tool in the prompt
 - [nesting-crashes-servers](nesting-crashes-servers.md): Deep nesting crashed a model server, and then a second one
 - [network-changed-keeps-connections](network-changed-keeps-connections.md): `NetworkChanged` did nothing for an app's own transport
+- [new-digest-key-waited-for-the-disk](new-digest-key-waited-for-the-disk.md): A new digest key stopped a replica with a bad disk
 - [new-folders-stop-old-servers](new-folders-stop-old-servers.md): New folders stopped servers that were not yet upgraded
 - [new-issuer-knows-no-peers](new-issuer-knows-no-peers.md): An issuer that had just started called a quota used up
 - [new-leader-blames-finishing-seat](new-leader-blames-finishing-seat.md): A new leader counted a seat that was finishing answers against a release
@@ -322,8 +367,11 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [new-zone-joins-first-region](new-zone-joins-first-region.md): Seats in a later region's new zone are approved, and never serve
 - [newest-backup-skips-guards](newest-backup-skips-guards.md): A desk that was restored from the newest backup skipped three refusals
 - [next-root-drops-bought-relay](next-root-drops-bought-relay.md): A proposed trust root dropped a bought relay's authority
+- [next-root-drops-regions-bought-relay](next-root-drops-regions-bought-relay.md): A topology's proposal dropped a later region's bought relays and views
 - [nginx-short-cut-breaks-answers](nginx-short-cut-breaks-answers.md): Behind nginx, one second of resets broke every open answer
+- [night-draft-misses-day-seats](night-draft-misses-day-seats.md): A patch floor that was raised at night shut out the day's seats
 - [night-restore-undoes-rollback](night-restore-undoes-rollback.md): A restore at night undid a rollback
+- [night-trial-halts](night-trial-halts.md): A trial of seats that were off shift halted at once
 - [nil-manifest-in-send](nil-manifest-in-send.md): A request could meet no manifest
 - [no-alert-under-the-roster](no-alert-under-the-roster.md): Nothing warned the operator before phones refused a fleet under 80% of its roster
 - [no-finish-reason](no-finish-reason.md): An answer with no finish reason passed for a finished one
@@ -336,6 +384,8 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [nul-cuts-question](nul-cuts-question.md): A NUL cut a question short
 - [odd-media-files](odd-media-files.md): Some valid files were refused or spoilt
 - [old-backup-passes-in-silence](old-backup-passes-in-silence.md): Provisioning from an old backup passed in silence
+- [old-backup-recertifies-added-seat](old-backup-recertifies-added-seat.md): An old backup certified a second key for a seat that waited for its approval
+- [old-backup-renews-stolen-keys](old-backup-renews-stolen-keys.md): A renewal certified keys that no machine used
 - [old-debt-moves-seat-back](old-debt-moves-seat-back.md): An old debt brought a seat back on a release that the fleet had left
 - [old-desk-activates-tls-again](old-desk-activates-tls-again.md): Repeating `activate` on an old desk made servers trust a retired authority
 - [old-desk-retires-the-digest-key](old-desk-retires-the-digest-key.md): `retire` on an old desk unlisted the digest key in use
@@ -352,15 +402,19 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [old-gateway-reaches-old-disks-in-turn](old-gateway-reaches-old-disks-in-turn.md): A gateway of the last release reached two old ledger disks in turn
 - [old-replacement-blocks-void](old-replacement-blocks-void.md): In an upgrade, a replica that `dd575e06` had replaced kept its shard from voiding
 - [old-secrets-undo-tls-rotation](old-secrets-undo-tls-rotation.md): Old secrets undid a TLS rotation
+- [old-token-sticks-to-stopped-shard](old-token-sticks-to-stopped-shard.md): A token of the key before stuck to its stopped shard, though the wallet had good ones
 - [old-topology-brings-back-witness](old-topology-brings-back-witness.md): An older topology brought removed witnesses back
+- [old-topology-removes-live-seats](old-topology-removes-live-seats.md): An old topology removed serving platforms
 - [old-topology-undoes-replacement](old-topology-undoes-replacement.md): An older topology undid a replacement
 - [old-view-ends-turn](old-view-ends-turn.md): A turn gave up after 3 s because its view had once been too old
 - [older-config-refuses-for-good](older-config-refuses-for-good.md): An older app refused an honest log for good
 - [older-state-keeps-redraws-after-restore](older-state-keeps-redraws-after-restore.md): A restored state of an older version kept its redraws
 - [one-bad-bit-stops-restore](one-bad-bit-stops-restore.md): One bad bit in the archive stopped a restore
+- [one-crash-after-a-founding-broke-a-shard](one-crash-after-a-founding-broke-a-shard.md): One crash broke a shard whose life had been founded by a bare quorum
 - [one-dead-relay-ends-calls](one-dead-relay-ends-calls.md): One dead relay ended calls after 3 s
 - [one-failed-test-rejects-all-chats](one-failed-test-rejects-all-chats.md): One failed chat at start made a node reject every chat
 - [one-host-keeps-questions-out](one-host-keeps-questions-out.md): One host left a relay 30 questions a second
+- [one-issuer-held-the-rest-of-a-slot](one-issuer-held-the-rest-of-a-slot.md): A removed or silent issuer took the rest of a quota along
 - [one-node-hides-a-dead-majority](one-node-hides-a-dead-majority.md): One node could put off the news that most others had died
 - [one-pause-blinds-the-hedge](one-pause-blinds-the-hedge.md): One pause made a phone wait 10 s on a silent relay
 - [one-pool-shuts-out-the-others](one-pool-shuts-out-the-others.md): One full or dead pool shut out the others
@@ -375,8 +429,10 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [open-object-drops-schema](open-object-drops-schema.md): llama.cpp dropped the schema of an open object with some names
 - [open-object-never-ends](open-object-never-ends.md): A small model invented properties until its limit
 - [opinion-outlives-its-view](opinion-outlives-its-view.md): A second opinion passed to an older view
+- [opposed-channels-become-silence](opposed-channels-become-silence.md): A stereo note with opposed channels became silence
 - [optional-properties-repeat](optional-properties-repeat.md): A model went round in an object's optional properties
 - [options-name-unmeasured-files](options-name-unmeasured-files.md): A model server's options could name files that were not measured
+- [ordinary-files-are-refused](ordinary-files-are-refused.md): Ordinary files and transcriptions were refused
 - [orientation-outside-exif](orientation-outside-exif.md): An orientation that is stored outside EXIF is dropped
 - [other-servers-go-unchecked](other-servers-go-unchecked.md): With other servers than llama.cpp, a template could leave out a message
 - [other-servers-read-control-tokens](other-servers-read-control-tokens.md): With other servers than llama.cpp, a user's `</s>` was a control token
@@ -403,33 +459,45 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [part-goes-to-the-next-node](part-goes-to-the-next-node.md): A part went to a seat's next node, while the former waited for it
 - [path-check-skips-full-size](path-check-skips-full-size.md): The relay's check of a new path was never full-sized
 - [pattern-drops-schema](pattern-drops-schema.md): A `\d` in a pattern made llama.cpp drop the whole schema
+- [patterns-wedge-vllm](patterns-wedge-vllm.md): Cancelled patterns stopped everybody's schemas on vLLM
+- [pause-loses-undelivered-answer](pause-loses-undelivered-answer.md): A pause of 2 s lost every answer that had not reached its app
 - [paused-leader-strands-witness](paused-leader-strands-witness.md): A leader that was paused through a restore stranded a witness
+- [pdf-cover-or-strip-passes-for-content](pdf-cover-or-strip-passes-for-content.md): A PDF arrived as its cover, or as an unreadable strip
+- [pdf-fields-and-marks-vanish](pdf-fields-and-marks-vanish.md): A PDF's filled fields and corrections vanished, and a covered name showed
 - [peer-restart-voids-old-disk](peer-restart-voids-old-disk.md): A peer's restarts let a disk that had been made good void its shard
+- [persons-jwt-signs-proxy-out](persons-jwt-signs-proxy-out.md): A person's API key became the proxy's account
 - [photo-answer-dies-in-short-outage](photo-answer-dies-in-short-outage.md): Two seconds offline ended the answer to a photo
 - [photo-behind-a-5-s-queue](photo-behind-a-5-s-queue.md): Behind a queue of 5 s, a large question waits out its deadline
+- [photo-erases-tools-result](photo-erases-tools-result.md): A photo erased the words of a tool's result
 - [photo-sent-three-times-misses-deadline](photo-sent-three-times-misses-deadline.md): A photo that was sent again reached no node for 16 s
 - [photo-stuck-behind-bought-relay](photo-stuck-behind-bought-relay.md): Behind a bought relay, one paused gateway failed photos
 - [placeholder-finishes-earlier-answer](placeholder-finishes-earlier-answer.md): A stopped answer before an empty one was taken for the start of the next
 - [plain-resume-looks-like-overload](plain-resume-looks-like-overload.md): Resumes in plain mode look like overload
 - [planned-restart-loses-credit](planned-restart-loses-credit.md): A planned restart of an issuer lost each account's credit
+- [planned-stops-broke-a-shard-of-five](planned-stops-broke-a-shard-of-five.md): Planned stops alone broke a shard of five
 - [pooled-vectors-lose-text](pooled-vectors-lose-text.md): A decoder's vector lost most of its text when other texts were embedded beside it
 - [port-taken](port-taken.md): Another local user takes the proxy's port while it is down
 - [prefilled-call-is-doubled](prefilled-call-is-doubled.md): A call that the app had begun came twice
 - [prepared-photo-held-behind-bought-relay](prepared-photo-held-behind-bought-relay.md): Behind a bought relay, a paused gateway failed prepared photos
+- [production-apps-send-unnamed-chats](production-apps-send-unnamed-chats.md): By default, a production app had the weaker bound
 - [properties-beside-union-dropped](properties-beside-union-dropped.md): Properties beside a union or a `$ref` could never be written
 - [prove-refused-by-topology](prove-refused-by-topology.md): The topology refused `controller.prove`
 - [provider-keys](provider-keys.md): An issuer kept a withdrawn key of the provider
 - [proxy-prefers-old-jwt](proxy-prefers-old-jwt.md): A restarted proxy preferred an SDK's old JWT
 - [python-batch-runs-out-of-descriptors](python-batch-runs-out-of-descriptors.md): A large batch from Python raised a bare `OSError`
 - [python-dies-with-its-child](python-dies-with-its-child.md): A Python app that heeds SIGPIPE died after the package's child did
+- [question-goes-to-revoked-release](question-goes-to-revoked-release.md): A question went to a release that the phone knew to be revoked
 - [quic-and-tcp-burn-a-token](quic-and-tcp-burn-a-token.md): A message that went over both QUIC and TCP burned its token
 - [quick-retry-overtakes-reset](quick-retry-overtakes-reset.md): Through the proxy, a quick retry overtook the record of its time-out
 - [quorum-bears-one-bad-witness](quorum-bears-one-bad-witness.md): Some trust roots bore only one bad witness
 - [quota-lost](quota-lost.md): An account lost far more of its quota than 15 tokens
+- [raised-floor-stops-the-night](raised-floor-stops-the-night.md): A trust root's floor was held only to the present shift
 - [rare-strandings](rare-strandings.md): Seven stories of 100,000 spent a redraw in a dead pool, or stranded a chat
 - [real-switch-is-refused](real-switch-is-refused.md): A genuine NVSwitch's report was refused
 - [reasoning-budget-aborts-server](reasoning-budget-aborts-server.md): A budget for reasoning aborts llama.cpp beside a grammar
 - [reasoning-lost-between-calls](reasoning-lost-between-calls.md): A model lost its own reasoning between calls of tools
+- [reasoning-passes-for-answer](reasoning-passes-for-answer.md): Reasoning was served as the answer under some templates
+- [recall-wins-free-draws](recall-wins-free-draws.md): Servers won free draws from a call that read a named answer again
 - [receipt-passes-without-approval](receipt-passes-without-approval.md): One byte of a receipt switched off the check of its approval
 - [receipt-with-unlogged-root](receipt-with-unlogged-root.md): A receipt could name a trust root that was never logged
 - [recordings-end-servers](recordings-end-servers.md): A very short or very long recording ended model servers
@@ -441,6 +509,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [refusal-outlives-failed-request](refusal-outlives-failed-request.md): An issuer said that the quota was used up while a request could still return it
 - [refusals-bring-on-a-refill](refusals-bring-on-a-refill.md): Refusals brought on a light user's next refill
 - [refused-claim-behind-an-array](refused-claim-behind-an-array.md): A `refuse` rule that pointed through a list never matched
+- [refused-provisioning-removes-a-shard](refused-provisioning-removes-a-shard.md): `provision keys` removed machines
 - [refused-restore-unlinks-raft-file](refused-restore-unlinks-raft-file.md): A refused restore took a running replica's Raft file from under it
 - [regenerated-turn-visits-old-seats](regenerated-turn-visits-old-seats.md): A regenerated second turn went, for nothing, to other chats' seats
 - [region-cut-skips-trial](region-cut-skips-trial.md): A broken release reached a whole pool at once
@@ -453,6 +522,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [releases-that-cannot-be-left](releases-that-cannot-be-left.md): A release that hid its own failure could not be rolled back
 - [removed-issuer-gets-new-keys](removed-issuer-gets-new-keys.md): A removed issuer was given the keys that replaced the stolen ones
 - [removed-region-stops-log](removed-region-stops-log.md): After a region was removed, the next restart stopped the log
+- [renamed-log-unheard-by-ledger](renamed-log-unheard-by-ledger.md): The ledger and the renewals did not follow a log that was restored under new names
 - [renamed-shard-accepts-twice](renamed-shard-accepts-twice.md): A shard under three new names accepted tokens twice
 - [repeat-charged-after-issuer-is-lost](repeat-charged-after-issuer-is-lost.md): A repeated request was charged again once its issuer had gone
 - [repeated-claim-voids-shard](repeated-claim-voids-shard.md): A restart voided a shard whose last vote was a repeated claim
@@ -471,6 +541,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [replay-after-restart](replay-after-restart.md): A restarted relay forwarded a copied first flight
 - [replica-that-never-joined-reuses-a-term](replica-that-never-joined-reuses-a-term.md): A log replica that had never joined reused a lost term
 - [reserves-were-free](reserves-were-free.md): A changed client got more than its quota, every day
+- [responses-drops-json-modes-schema](responses-drops-json-modes-schema.md): The Responses API dropped a schema
 - [responses-mislays-tool-results](responses-mislays-tool-results.md): The Responses API swapped or emptied tools' results
 - [responses-usage-lacks-a-count](responses-usage-lacks-a-count.md): The Responses API's usage lacked a count
 - [restart-before-voiding-forgets-a-refill](restart-before-voiding-forgets-a-refill.md): A ledger replica that restarted before it had voided forgot why it must
@@ -479,6 +550,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [restart-hides-two-old-disks](restart-hides-two-old-disks.md): One ordinary restart hid two old ledger disks
 - [restart-outlasts-30-seconds](restart-outlasts-30-seconds.md): A turn that waited for its seat's restart outlasted the call's 30 s
 - [restart-renews-deputies-limit](restart-renews-deputies-limit.md): An issuer's restart renewed the deputies' day
+- [restart-script-stops-unready-voters](restart-script-stops-unready-voters.md): The restart script stopped every unready replica of a shard together
 - [restart-while-one-is-dead](restart-while-one-is-dead.md): With one ledger replica dead, a restart of a second stopped the shard
 - [restore-after-trial-loses-way-back](restore-after-trial-loses-way-back.md): A restore took the way back from a rollout that followed a trial
 - [restore-beside-cut-off-replicas](restore-beside-cut-off-replicas.md): A restore beside two replicas that were cut off was refused for good
@@ -490,6 +562,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [restore-in-outage-drops-configuration](restore-in-outage-drops-configuration.md): A restore during an outage forgot the fleet's release
 - [restore-of-changed-files-refills-budget](restore-of-changed-files-refills-budget.md): A restore of only the changed files refilled the redraws
 - [restore-refills-budget](restore-refills-budget.md): A restored backup refilled the redraws
+- [restore-runs-beside-live-log](restore-runs-beside-live-log.md): A restore took a refused handshake for a log that was down
 - [restore-undoes-excepted-seats](restore-undoes-excepted-seats.md): A restore undid the first half of a rollback in halves
 - [restore-unretires-seats](restore-unretires-seats.md): A restore forgot which seats were retired
 - [restored-replicas-not-followed](restored-replicas-not-followed.md): No running server followed a log that was restored under new names
@@ -505,7 +578,9 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [resumes-look-like-overload](resumes-look-like-overload.md): An idle relay refused phones when resumed answers ended
 - [resumes-starve-a-seat](resumes-starve-a-seat.md): Forged resumes used up a seat's share
 - [retired-authority-evicts-seats](retired-authority-evicts-seats.md): Retiring the operator's TLS authority evicted sound seats
+- [retired-authority-strands-apps](retired-authority-strands-apps.md): A TLS authority was retired before any phone knew its successor
 - [retired-log-key-survives](retired-log-key-survives.md): A retired key survived in a temporary file
+- [retiring-shards-break-not-counted](retiring-shards-break-not-counted.md): A retiring shard's break added no quota
 - [retried-verdict-wins-draw](retried-verdict-wins-draw.md): An SDK's retry of a node's verdict won a draw
 - [returning-gateway-voids-sound-epoch](returning-gateway-voids-sound-epoch.md): A gateway that had missed a shard's new start voided a sound epoch
 - [returning-seat-left-crashing](returning-seat-left-crashing.md): A seat that was away at a rollout's start was left crashing on the release
@@ -526,12 +601,15 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [rollout-fills-small-nodes](rollout-fills-small-nodes.md): A rollout of small nodes made questions pay to move
 - [rollout-leaves-seat-and-writes-on](rollout-leaves-seat-and-writes-on.md): A finished rollout left a seat behind, and a halted one wrote at every step
 - [rollout-options-ignored](rollout-options-ignored.md): A second order for the same release lost its options
+- [rollout-under-expired-approval](rollout-under-expired-approval.md): A rollout blamed sound seats for an expired approval
 - [rollout-waits-for-held-out-download](rollout-waits-for-held-out-download.md): A rollout waited for the download of a seat that was held out
 - [room-request-names-its-pool](room-request-names-its-pool.md): A request for room told the gateway its question's pool
 - [root-age-under-recosign](root-age-under-recosign.md): A trust root let checkpoints expire before they were cosigned again
 - [root-floor-over-live-seats](root-floor-over-live-seats.md): A trust root was logged with a floor over the live seats
 - [root-key-checked-on-leader-only](root-key-checked-on-leader-only.md): A trust root fitted the leader, and not the next one
 - [root-without-views-ends-phones](root-without-views-ends-phones.md): One trust root with no source of views ended installed apps for good
+- [rotation-maps-dead-shard-again](rotation-maps-dead-shard-again.md): A rotation mapped a dead shard again
+- [rotation-past-unheard-ledger](rotation-past-unheard-ledger.md): The token key rotated to one that no shard could be given
 - [rounded-bounds-crash-server](rounded-bounds-crash-server.md): An empty range of integers crashed model servers
 - [rules-missed-rounded-and-withheld-claims](rules-missed-rounded-and-withheld-claims.md): Rules misjudged rounded numbers, and parts of a claim that was left out
 - [safe-to-stop-beside-a-cut-off-peer](safe-to-stop-beside-a-cut-off-peer.md): `status` called a replica safe to stop while the spenders needed it
@@ -565,6 +643,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [short-cut-loses-tokens-and-quota](short-cut-loses-tokens-and-quota.md): A cut of 2.6 s lost tokens and whole quotas
 - [short-drain-costs-redraws](short-drain-costs-redraws.md): A short `drain` made planned work cost redraws
 - [short-pause-of-node-breaks-answers](short-pause-of-node-breaks-answers.md): A node that paused for 5.5 s lost its readers
+- [shorter-key-lifetime](shorter-key-lifetime.md): A shorter `min_key_lifetime` locked phones out, or lengthened an outage
 - [sibling-in-another-case-ends-node](sibling-in-another-case-ends-node.md): A new file whose name differed only in case ended the node
 - [sick-seat-uses-up-redraws](sick-seat-uses-up-redraws.md): A slow node used up redraws, and a question failed beside eight sound seats
 - [sick-servers-say-ready](sick-servers-say-ready.md): Servers whose copy of the log had frozen said that they were ready
@@ -572,7 +651,9 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [sideways-progressive-is-rejected](sideways-progressive-is-rejected.md): A sideways progressive JPEG with restart markers is rejected
 - [silent-address-stops-log](silent-address-stops-log.md): A silent IPv6 route to the witnesses stopped the log
 - [silent-platform-stalls-rollout](silent-platform-stalls-rollout.md): One silent platform stalled a rollout for ever
+- [silent-seat-stays-under-patch-floor](silent-seat-stays-under-patch-floor.md): A seat with a hung platform stayed listed under a raised patch floor
 - [silent-second-replica-gets-no-spend](silent-second-replica-gets-no-spend.md): Two slow disks lost their tokens again
+- [silent-shard-outlasts-new-key](silent-shard-outlasts-new-key.md): A question that met a silent shard sent its dead token long after the new key
 - [skew-outlasts-revocation](skew-outlasts-revocation.md): A revoked release read chats after 30 s, through a relay with a slow clock
 - [slow-downlink-loses-answer](slow-downlink-loses-answer.md): A slow downlink was taken for silence
 - [slow-keeper-cut-off-in-reclaim](slow-keeper-cut-off-in-reclaim.md): A reclaim cut off the only witness that had the entries
@@ -616,20 +697,24 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [start-in-parts-is-checked-joined](start-in-parts-is-checked-joined.md): A start of the answer in several parts was checked as one text, and shown as several
 - [starting-node-outlives-platform](starting-node-outlives-platform.md): A node that was starting outlived its platform
 - [state-confirms-guess](state-confirms-guess.md): A copy of the device's state confirms a guess at a recent question (open)
+- [status-passes-dead-pool](status-passes-dead-pool.md): status exited 0 beside a dead pool
 - [status-shows-each-outcome](status-shows-each-outcome.md): `status` showed what became of each question
 - [steering-alarm-wrong](steering-alarm-wrong.md): The steering alarm came late for some failures
+- [stolen-issuer-blocks-bars-for-good](stolen-issuer-blocks-bars-for-good.md): A stolen issuer could fix a bar for good
 - [stolen-log-key-strands-witnesses](stolen-log-key-strands-witnesses.md): A thief of the log's key can leave honest witnesses on a dead branch
 - [stolen-order-lost-to-the-schedule](stolen-order-lost-to-the-schedule.md): `key rotate --stolen` did nothing if the key rotated while it waited
 - [stop-button-bans-words-for-a-day](stop-button-bans-words-for-a-day.md): Words whose answer was stopped 15 times were refused for a day
 - [stop-costs-recurrent-model-its-cache](stop-costs-recurrent-model-its-cache.md): A stop string cost a hybrid model its cache
 - [stop-ends-reasoning](stop-ends-reasoning.md): A stop string ended the reasoning, so there was no answer
 - [stop-shifts-logprobs](stop-shifts-logprobs.md): Log probabilities were dropped or merged
+- [stop-throws-away-a-batch](stop-throws-away-a-batch.md): A stop threw away a batch of tokens
 - [stopped-answer-ends-chat](stopped-answer-ends-chat.md): After Stop, every later turn was rejected
 - [stopped-proxy-cuts-slow-reader-cleanly](stopped-proxy-cuts-slow-reader-cleanly.md): A stopped proxy cuts a slow reader's answer with no error
 - [stopped-proxy-ends-stream-without-error](stopped-proxy-ends-stream-without-error.md): A proxy that was stopped cut its streams with no error
 - [stopping-relay-keeps-listening](stopping-relay-keeps-listening.md): A stopping relay could go on taking TCP connections
 - [stops-called-steering](stops-called-steering.md): A user's own stops were reported as steering
 - [stops-use-up-redraws](stops-use-up-redraws.md): Stopping an unnamed button now and then gets its words refused (open)
+- [stored-quorum-not-shown](stored-quorum-not-shown.md): Only a leader that had just had a quorum showed it to stuck witnesses
 - [stored-release-at-boot](stored-release-at-boot.md): A platform booted the release that had brought it down
 - [strangers-grow-a-relay](strangers-grow-a-relay.md): A stranger's TLS key updates grew a relay without bound
 - [strangers-push-out-early-cancel](strangers-push-out-early-cancel.md): Strangers' cancels pushed out a true one
@@ -650,6 +735,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [tiff-keeps-previews](tiff-keeps-previews.md): A TIFF or DNG kept its previews
 - [timed-out-retry-wins-draw](timed-out-retry-wins-draw.md): Through the proxy, a retry after a time-out won a draw
 - [timing-ties-an-account](timing-ties-an-account.md): Timing tied an account to a question
+- [tiny-temperature](tiny-temperature.md): A temperature near 0 gave the unlikely answer, or ended the node
 - [tls-retire-after-activate](tls-retire-after-activate.md): Retiring a TLS authority right after activating the next failed questions
 - [tls-rotation-strands-old-nodes](tls-rotation-strands-old-nodes.md): A change of TLS authority cut off nodes of the first release
 - [token-past-trigger-crashes-server](token-past-trigger-crashes-server.md): A token that runs past a call's mark crashes llama.cpp
@@ -690,12 +776,15 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [unmarked-disk-joins-beside-empty-peer](unmarked-disk-joins-beside-empty-peer.md): An old disk joined among five while another replica was refilling
 - [unmeasured-adapter-passes](unmeasured-adapter-passes.md): llama.cpp's options could name a file that was not measured
 - [unnamed-chats-cannot-be-told-apart](unnamed-chats-cannot-be-told-apart.md): Unnamed chats give a seat more than its share, and some retries a free draw
+- [unreachable-voter-kept-its-shard-stopped](unreachable-voter-kept-its-shard-stopped.md): A voter that took no connections kept its shard stopped
 - [unreached-fleet-stays-green](unreached-fleet-stays-green.md): Gateways missed most seats, and the monitor stayed green
 - [unread-call-passes-for-answer](unread-call-passes-for-answer.md): A whole call passed for a finished answer where nobody could read calls
 - [unreadable-key-deleted](unreadable-key-deleted.md): A key file that could not be read at the start was deleted
 - [unsafe-reports-verified](unsafe-reports-verified.md): Three kinds of genuine but unsafe report were verified
+- [unsent-tokens-are-lost](unsent-tokens-are-lost.md): Tokens that never left the device were lost
 - [unsteady-fuzz-and-slow-shard](unsteady-fuzz-and-slow-shard.md): Fuzz tests timed out, and a test of a slow shard lost spends
 - [unstreamed-chat-keeps-slot](unstreamed-chat-keeps-slot.md): A chat with tools and `logprobs` keeps its slot while another answer streams
+- [unwritable-choice](unwritable-choice.md): A choice that the model could not write aborted llama.cpp
 - [up-marks-production-root](up-marks-production-root.md): A failed `up` marked a production trust root as development
 - [up-spends-the-developers-quota](up-spends-the-developers-quota.md): `up` spent the quota of the account in `device.json`
 - [upgrade-cannot-part-regions](upgrade-cannot-part-regions.md): Regions that shared hosts could not be parted without voiding a shard
@@ -709,12 +798,18 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [victim-held-at-floor](victim-held-at-floor.md): An operator could hold a victim on a manifest at the floor
 - [views-on-one-host-hide-revocation](views-on-one-host-hide-revocation.md): One relay hid a revocation when two sources of views shared a host
 - [vite-7-dev-loses-worker](vite-7-dev-loses-worker.md): The npm package did not start under Vite 7's development server
+- [vllm-crash-unseen](vllm-crash-unseen.md): The node did not see that vLLM's engine had crashed
+- [vllm-drops-earlier-arguments](vllm-drops-earlier-arguments.md): vLLM dropped an earlier call's arguments
+- [vllm-drops-quoted-mark](vllm-drops-quoted-mark.md): vLLM's parser dropped a mark that an answer quoted
 - [vllm-keeps-the-last-schema](vllm-keeps-the-last-schema.md): vLLM's last compiled schema confirmed a guess
+- [vllm-misses-parts-of-photos](vllm-misses-parts-of-photos.md): vLLM did not see what some photos show
 - [void-by-stale-manifest](void-by-stale-manifest.md): A shard voided by a stale manifest, and accepted tokens twice
 - [voteless-replica-says-ready](voteless-replica-says-ready.md): A ledger replica that could not vote said `ready`
 - [waiting-embeddings-block-chats](waiting-embeddings-block-chats.md): Embeddings that waited took every slot
 - [waiting-order-says-not-leader](waiting-order-says-not-leader.md): An order that the leader could not finish failed with "not-leader"
+- [waits-let-servers-choose-draws](waits-let-servers-choose-draws.md): Servers chose which prepared draws were used
 - [wav-tags-pass-as-sound](wav-tags-pass-as-sound.md): Tags after an unfinished WAV's samples went along as sound
+- [way-back-forgotten-after-revocation](way-back-forgotten-after-revocation.md): The planner forgot a revoked way back
 - [weak-evidence-passes](weak-evidence-passes.md): Weak hardware evidence passed
 - [white-ground-hides-writing](white-ground-hides-writing.md): A white ground hid white writing, and only PNG got one
 - [whole-jpeg-rejected](whole-jpeg-rejected.md): A whole progressive JPEG was rejected as cut short
@@ -723,6 +818,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [withheld-answer-breaks](withheld-answer-breaks.md): A withheld answer was passed on only after its model had failed
 - [witness-clocks-leap](witness-clocks-leap.md): A leap of the witnesses' clocks outlasted its cure
 - [witness-clocks-stop-the-log](witness-clocks-stop-the-log.md): Witnesses' clocks that kept to the manual stopped the log
+- [witness-mix-bears-no-loss](witness-mix-bears-no-loss.md): The manual allowed a mix of witnesses that one stop halts
 - [witness-retires-authority-in-use](witness-retires-authority-in-use.md): A witness could retire a TLS authority that it still used
 - [witness-swap-stalls-log](witness-swap-stalls-log.md): Replacing a witness stops the log while two others are down
 - [witnesses-followed-only-at-restart](witnesses-followed-only-at-restart.md): A change of witnesses needed restarts
