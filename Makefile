@@ -23,7 +23,7 @@ MODULES = $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 RACE = $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
 # These packages compute for minutes on a simulated clock, so they give way to the tests that run in real time.
-SIMULATED = internal/phone/scenario internal/operator/log/consensus internal/phone/draw internal/phone/simulation internal/operator/ledger/sim internal/operator/ledger/scenario \
+SIMULATED = internal/testkit/fleet/keystories internal/phone/scenario internal/operator/log/consensus internal/phone/draw internal/phone/simulation internal/operator/ledger/sim internal/operator/ledger/scenario \
 	internal/server/scenario/broken internal/server/scenario/gateway internal/server/scenario/path internal/testkit/fleet internal/operator/controller/scenario
 
 WORKLOADS ?= workloads

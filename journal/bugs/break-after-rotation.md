@@ -12,4 +12,4 @@ A token that had been sealed once was also sealed again after the view had withd
 A first try compared with the key under which the token was taken. That failed in one run of two: a phone takes its token under a stored view, and sees the rotation only afterwards.
 The second still failed in seven runs of eight, and a trace showed why: the controller unlisted the earlier key half a second before it named the next, which sent phones on to the dead key in use.
 
-**Test.** `fleet.TestABreakSoonAfterARotationFailsNoQuestionThatHasTwoAttempts` and `gateway.TestAnEarlierKeyIsNotCalledExpiredWhileTheOneInUseIsLostToo`.
+**Test.** `keystories.TestABreakSoonAfterARotationFailsNoQuestionThatHasTwoAttempts` and `gateway.TestAnEarlierKeyIsNotCalledExpiredWhileTheOneInUseIsLostToo`.

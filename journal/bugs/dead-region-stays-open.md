@@ -8,4 +8,4 @@
 
 **Fix.** Package `spendable` counts only the shards that the key in use is mapped to, and whose life has its epoch. Reports, the check for room, readiness and the controller all ask it.
 
-**Test.** `fleet.TestARetiringShardKeepsNoRegionOpenWhoseShardInUseHasStopped` and `fleet.TestACutOffRegionHoldsUpARotationAndIsLeftAfterAnotherRegionsBreak`.
+**Test.** `keystories.TestARetiringShardKeepsNoRegionOpenWhoseShardInUseHasStopped` and `keystories.TestACutOffRegionHoldsUpARotationAndIsLeftAfterAnotherRegionsBreak`.

@@ -8,4 +8,4 @@
 
 **Fix.** The fault stays the shard's, and says that the token is the last. The question keeps that token, and waits for the next key as its last attempt would.
 
-**Test.** `fleet.TestAPhoneWithItsLastTokenOnAStoppedShardWaitsInItsRegionForTheNextKey`.
+**Test.** `keystories.TestAPhoneWithItsLastTokenOnAStoppedShardWaitsInItsRegionForTheNextKey`.

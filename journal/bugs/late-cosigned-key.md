@@ -8,4 +8,4 @@
 
 **Fix.** Each draft lengthens the promise and the debt of any key that the last manifest named, to a least lifetime from its cosigning. A new leader finds those keys by comparing the log's last two manifests. The phone and the controller charge the debt by `manifest.ChargeKey`.
 
-**Test.** `fleet.TestAKeyThatIsCosignedLateServesItsLifetimeFromThen`, under the same leader and under another.
+**Test.** `keystories.TestAKeyThatIsCosignedLateServesItsLifetimeFromThen`, under the same leader and under another.

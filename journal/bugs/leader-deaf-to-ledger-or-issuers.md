@@ -8,4 +8,4 @@
 
 **Fix.** A replica's standing also has the ledger replicas that call it, and whether none, some or most issuers answer it. A peer takes over if it hears more of one role and no less of any before it, in the order gateways, ledger, issuers, platforms. That order has no cycle. [The design](../where-a-token-can-be-spent.md) has the choices.
 
-**Test.** `fleet.TestALeaderThatAloneIsCutFromTheLedgerOrTheIssuersGivesWay` and `fleet.TestReplicasThatEachMissOneRoleDoNotTakeTurnsToLead`.
+**Test.** `keystories.TestALeaderThatAloneIsCutFromTheLedgerOrTheIssuersGivesWay` and `keystories.TestReplicasThatEachMissOneRoleDoNotTakeTurnsToLead`.

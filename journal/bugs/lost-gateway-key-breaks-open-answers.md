@@ -8,4 +8,4 @@
 
 **Why it is open.** An earlier key would break the promise that keeps a key from marking a few phones, and released phones would refuse it. A copy of the key at another role would let that role open requests.
 
-**Test.** `fleet.TestKnownIssueNothingIsAnsweredAfterEveryGatewayLosesItsDisk`.
+**Test.** `keystories.TestKnownIssueNothingIsAnsweredAfterEveryGatewayLosesItsDisk`.

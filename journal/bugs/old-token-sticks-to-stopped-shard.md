@@ -8,4 +8,4 @@
 
 **Fix.** A key in use that is mapped to other shards counts too. Phones of v0.7 still stick until the shard is back or the key changes.
 
-**Test.** `fleet.TestAPhoneGivesUpAnEarlierKeysTokenWhoseRetiringShardHasStopped`.
+**Test.** `keystories.TestAPhoneGivesUpAnEarlierKeysTokenWhoseRetiringShardHasStopped`.

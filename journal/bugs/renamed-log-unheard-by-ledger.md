@@ -8,4 +8,4 @@
 
 **Fix.** A role's config must give its `LogServers`, or it does not compile as a daemon's. The mirror, the controller's client and the follower of renewals each follow that list from their constructors, so no role has anything to pass on.
 
-**Test.** `fleet.TestEveryServerFollowsALogThatIsRestoredUnderNewNames`.
+**Test.** `keystories.TestEveryServerFollowsALogThatIsRestoredUnderNewNames`.

@@ -8,4 +8,4 @@
 
 **Fix.** A rotation waits while a shard of the next map is not heard, for up to a day past the key's usual end, and without end if no shard could take the key. `status` and `TokenRotationHeld` say so. See [the design](../where-a-token-can-be-spent.md).
 
-**Test.** `fleet.TestARotationWaitsForALedgerThatTheLogCannotHear`, `fleet.TestACutOffRegionHoldsUpARotation…`, `controller.TestAKeyThatNoShardCouldTake…` and `controller.TestARegionThatIsNotHeardHoldsUpOneRotationForADay`.
+**Test.** `keystories.TestARotationWaitsForALedgerThatTheLogCannotHear`, `keystories.TestACutOffRegionHoldsUpARotation…`, `controller.TestAKeyThatNoShardCouldTake…` and `controller.TestARegionThatIsNotHeardHoldsUpOneRotationForADay`.

@@ -8,4 +8,4 @@
 
 **Fix.** The controller counts the promise as debt, and refuses a shorter lifetime until no more than one of the new length is owed. Released phones rule out any other cure: see [the design](../where-a-token-can-be-spent.md#a-keys-life).
 
-**Test.** `fleet.TestAShorterKeyLifetimeIsTakenOnlyOncePhonesWouldFollowTheNextKey`.
+**Test.** `keystories.TestAShorterKeyLifetimeIsTakenOnlyOncePhonesWouldFollowTheNextKey`.

@@ -1,4 +1,4 @@
-package fleet_test
+package keystories_test
 
 import (
 	"errors"
@@ -13,7 +13,10 @@ import (
 	"larchmere.example/blindlot/internal/server/mtls"
 	"larchmere.example/blindlot/internal/testkit/fleet"
 	"larchmere.example/blindlot/internal/testkit/known"
+	"larchmere.example/blindlot/internal/testkit/world"
 )
+
+func TestMain(m *testing.M) { world.Main(m) }
 
 // agedKeys dates the first keys back, so that no promise holds up a rotation.
 func agedKeys(t *topology.Topology) { t.Controller.FirstKeysAge = config.Duration(time.Hour) }

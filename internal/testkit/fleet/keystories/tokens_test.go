@@ -1,4 +1,4 @@
-package fleet_test
+package keystories_test
 
 import (
 	"context"
@@ -53,9 +53,14 @@ func TestAPhoneWithItsLastTokenOnAStoppedShardWaitsInItsRegionForTheNextKey(t *t
 	const phones = 16
 	fleet.Run(t, fleet.Options{Size: topology.Size{Shards: 2}, Pools: regionsOf("eu", "us")}, func(f *fleet.Fleet) {
 		var paid atomic.Int32
+		watcher := &client.Watcher{Draw: func(_ context.Context, d client.Draw) {
+			if d.Kind == client.Paid {
+				paid.Add(1)
+			}
+		}}
 		var all []*fleet.Phone
 		for range phones {
-			all = append(all, f.NewPhone(fleet.PhoneOptions{Watcher: countPaid(&paid)}))
+			all = append(all, f.NewPhone(fleet.PhoneOptions{Watcher: watcher}))
 			all[len(all)-1].MustAsk()
 		}
 		for _, m := range shardOf(f, 1) {

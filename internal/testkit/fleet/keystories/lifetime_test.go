@@ -1,4 +1,4 @@
-package fleet_test
+package keystories_test
 
 import (
 	"errors"
