@@ -38,7 +38,7 @@ func runRenew(ctx context.Context, args []string) error {
 		if err := reachFleet(ctx, f, *rootFile, &opts); err != nil {
 			return err
 		}
-		if err := provision.Machines(f, t, p, opts); err != nil {
+		if err := onceUnused(serversLag, func() error { return provision.Machines(f, t, p, opts) }); err != nil {
 			return err
 		}
 		switch {

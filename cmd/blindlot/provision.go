@@ -135,8 +135,8 @@ func reachFleet(ctx context.Context, f provision.Folder, rootFile string, opts *
 	return nil
 }
 
-// Relays take relaysLag to learn of a trust root that has just been published, and nodes nodesLag to show a certificate that has just been copied.
-const relaysLag, nodesLag = 5 * time.Second, 80 * time.Second
+// Relays take relaysLag to learn of a trust root that has just been published, and servers and nodes theirs to show a certificate that has just been copied.
+const relaysLag, serversLag, nodesLag = 5 * time.Second, 15 * time.Second, 80 * time.Second
 
 // onceUnused repeats a step for as long as the fleet may take to stop using an old key.
 func onceUnused(lag time.Duration, step func() error) error {

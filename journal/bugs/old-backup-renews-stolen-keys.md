@@ -13,3 +13,4 @@
 **Cost.** One handshake with each machine at each run, 512 at a time, and 3 s for each batch that has a silent one.
 
 **The fix's first form** compared only the keys that the same job kept. A second independent test, by a model, showed that `provision rotate` checks in an earlier job, and so still renewed the stolen keys (`old-backup-rotation-restores-stolen-keys`). The check now reads the folders itself. That test also showed that the manual's firewall let the relays' and the witnesses' desks reach none of their machines, so its table has a new row.
+`deploy.TestGuide` then failed once: it renews just after copying new keys, which a server takes up within 5 s. The command now asks again for 15 s before it refuses.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -77,6 +78,9 @@ func TestOnlyTheKeysThatMachinesUseAreRenewed(t *testing.T) {
 			must(t, Machines(f, top, party, before))
 			before.NewKeys, before.RenewAll = false, true
 			refuses(t, f, "could use no renewal: "+name, func() error { return Machines(f, top, party, before) })
+			if err := Machines(f, top, party, before); !errors.Is(err, ErrStillInUse) {
+				t.Errorf("the command would not wait for a folder that has just been copied: %v", err)
+			}
 
 			time.Sleep(20 * 24 * time.Hour) // after which plain provisioning renews too
 			after := running(t, f, top)

@@ -86,7 +86,7 @@ func (j *job) keepLogKeyFor(w topology.Machine) []byte {
 	return j.keep(secretFile(Operator, logKeyFor(w)), func() []byte { return j.secret(LogKeyFile) })
 }
 
-// ErrStillInUse is why a key is not retired, with nothing changed, before the new key is in force.
+// ErrStillInUse is why a key is not retired, or its successor renewed, before that is in force. Nothing is then changed.
 var ErrStillInUse = errors.New("the old key is still in use")
 
 // RetireKey deletes the key that RotateKey replaced, once the fleet's trust root names the new one.

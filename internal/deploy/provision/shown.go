@@ -84,8 +84,8 @@ func (j *job) checkKeysInUse() {
 		j.check(fmt.Errorf(`%s: these machines have later keys than it has: %s. With no newer backup, run "provision machines --renew", and copy every folder`, restoreNewer, listOf(ahead)))
 	case !j.opts.RenewAll:
 	case behind != nil:
-		j.check(fmt.Errorf("nothing was changed, since these machines do not use the keys in their folders, and so could use no renewal: %s. Copy their folders from %s, and then renew",
-			listOf(behind), j.folder.Path("machines")))
+		j.check(fmt.Errorf("nothing was changed, since %w. These machines lack the keys in their folders, and so could use no renewal: %s. Copy their folders from %s, and then renew",
+			ErrStillInUse, listOf(behind), j.folder.Path("machines")))
 	case len(answered) == 0:
 		j.uncompared("none of the party's machines shows its key", errors.New("no answer from "+listOf(silent)))
 	case len(silent) > 0:
