@@ -15,7 +15,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Full networks, and a late platform | Scripts `full-relay-network-answers-few`, `full-issuer-networks-answer-nobody`, `full-gateway-uplinks-stall-open-answers`, `late-platform-evicts-sound-seats` | Not tried yet. Admission counts no bytes |
 | The drill's own limits | Scripts `drill-gives-uploads-too-few-processes`, `late-light-phones-fail-as-the-product` | Not tried yet |
 | A shared proxy strands its users | Scripts `rollback-strands-senders`, `named-chats-stay-on-a-lost-node`, `unnamed-chats-spend-named-chats-redraws` | Not tried yet. Any cure must give servers no choice |
-| Every gateway loses its disk | `fleet.NothingIsAnsweredAfterEveryGatewayLosesItsDisk` | [Traced](bugs/lost-gateway-key-breaks-open-answers.md) |
+| Every gateway loses its disk | `keystories.NothingIsAnsweredAfterEveryGatewayLosesItsDisk` | [Traced](bugs/lost-gateway-key-breaks-open-answers.md) |
 | Small quotas beside a stopped shard | `issuer.AStoppedShardHoldsBackAWholeSmallQuota` | [Two designs, neither built](vouchers.md) |
 | A crash and a stop within one join | `sim.ACrashAndAStopWithinOneJoinBreakAShardOfThree` | [The rest of a fix](seals-across-lives.md) |
 | A full list of bars | Script `stolen-issuer-fills-bars-for-good` | It needs orders that the operator signs. A bound on peers' lists would also keep the operator's orders from spreading |

@@ -193,7 +193,7 @@ type Attempt struct {
 	Unspent bool
 	// Unsent is set if no byte of the token left the phone, which may then give it to another question.
 	Unsent bool
-	Error   string // empty if the answer came whole
+	Error  string // empty if the answer came whole
 }
 
 // Opened is a node's own note, made before inference, that it has a question in the clear.
