@@ -29,7 +29,7 @@ var faultScenes = []scene{
 			}},
 			{{
 				name: "a later turn does not ask for the guard", shows: shows(breaks(check.Fallbacks, "left with no guard")),
-				file: "internal/phone/question/question.go", sound: "Guard: guarded,", broken: "",
+				file: "internal/phone/call/request.go", sound: "Guarded: s.Guard}", broken: "}; x.Ask.Guard = false",
 			}, {
 				name: "the phone draws ahead from any manifest", shows: shows(breaks(check.UnfairDraws, "drew ahead of its view")),
 				file: "internal/verify/view/drawable.go", sound: "leastLiveAhead = 97", broken: "leastLiveAhead = 0",
