@@ -4,7 +4,7 @@
 
 Independent tests, by a model, broke three of the five promises on the phone in 18 scripts. Each rule was kept by its callers, and recalls, waits for room and second requests had been added beside them.
 So each rule now has one place that every call passes: `call/gate.go` for a question's bytes, `draw.Claim` for its seat, and `question/held.go` for an answer that a node may hold.
-`question.Machine` went from 122 methods to 119, and `call.Call` from 106 to 102. The phone links about 380 more lines.
+`question.Machine` went from 122 methods to 119, and `call.Call` from 106 to 103. The phone links about 500 more lines.
 
 Only the chosen options were built. The others lost by reasoning, and have no figures.
 

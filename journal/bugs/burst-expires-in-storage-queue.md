@@ -11,3 +11,5 @@
 **Not done.** A bound on the calls that have no chunk yet. Servers could then delay a question's claim, and an outage would queue calls for 30 s each.
 
 **Tests.** `scenario.TestABurstThatTheStorageNeedsMinutesForIsAnswered`.
+
+**Still open.** The script now gets 986 and 993 of 1,000, each for one token. The others end in `unavailable` with no token spent, and that is not traced.
