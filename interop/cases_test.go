@@ -76,7 +76,7 @@ var clientCases = []clientCase{
 	{name: "a refused account", config: set("account_token", "eyJh.eyJi.c"), call: call{Text: "q"}, code: blindlot.Unauthorized},
 	{name: "a barred account", barred: true, call: call{Text: "q"}, code: blindlot.Barred},
 	{name: "a refusal", config: set("min_live_seats", 1000), call: call{Text: "q"}, code: blindlot.FleetTooSmall},
-	{name: "no relay", call: call{Text: "q"}, code: blindlot.Offline, config: func(t *testing.T, config map[string]any) {
+	{name: "no relay", call: call{Text: "q"}, code: blindlot.Unavailable, config: func(t *testing.T, config map[string]any) {
 		config["relays"] = []string{"https://" + mtlstest.FreeAddr(t)}
 	}},
 	{name: "named chats", builtin: true, sequence: namedChatsKeepTheirSeats},
@@ -233,14 +233,13 @@ func wantWhole(t *testing.T, got outcome, text string) {
 type driverOf struct {
 	start     func(*testing.T) device
 	inProcess bool // the Go side is part of the app's own process, so it cannot be killed alone
-	browser   bool // it is not told why a connection failed, so it is offline only if the browser says so
 }
 
 // To add a client, add its driver here. See pipeDriver. TestSwift and TestAndroid play the cases too.
 var drivers = map[string]driverOf{
 	"go":           {start: goDriver, inProcess: true},
 	"node":         {start: func(t *testing.T) device { return pipeDriver(t, node(t, "driver.js", "node")) }},
-	"chromium":     {start: func(t *testing.T) device { return pipeDriver(t, chromium(t, "driver.js", "chromium")) }, browser: true},
+	"chromium":     {start: func(t *testing.T) device { return pipeDriver(t, chromium(t, "driver.js", "chromium")) }},
 	"python":       {start: func(t *testing.T) device { return pipeDriver(t, python(t, "driver.py", "sync")) }},
 	"python-async": {start: func(t *testing.T) device { return pipeDriver(t, python(t, "driver.py", "async")) }},
 }
@@ -263,9 +262,6 @@ func playCases(t *testing.T, client driverOf) {
 			t.Run(fmt.Sprintf("%s/stream=%v", c.name, stream), func(t *testing.T) {
 				if client.inProcess && strings.HasPrefix(c.name, "a killed Go side") {
 					t.Skip("the Go side is the app's own process")
-				}
-				if client.browser && c.code == blindlot.Offline {
-					c.code = blindlot.Unavailable
 				}
 				fleet := echo
 				if c.builtin {

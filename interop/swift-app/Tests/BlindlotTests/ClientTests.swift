@@ -30,7 +30,8 @@ final class ClientTests: XCTestCase {
     let draft: [Message] = [.system("Be brief."), .user("rash", photos: [gif])]
     try await client.prepare("photo", draft: draft)
     let seen = try await text(of: client.chat("photo", messages: draft))
-    XCTAssertTrue(seen.contains("text:rash") && seen.contains("data:image/gif;base64,R0lG"), seen)
+    // The GIF is transparent, so the node lays it on a ground.
+    XCTAssertTrue(seen.contains("text:rash") && seen.contains("data:image/png;base64,iVBOR"), seen)
   }
 
   func testToolsAndALimit() async throws {

@@ -107,7 +107,8 @@ private class Tests(val config: ByteArray, val jwt: String, val dir: File, val s
         val draft = listOf(Message.system("Be brief."), Message.user("rash", gif))
         client.prepare(draft)
         val seen = client.chat(draft).toList().joinToString("")
-        check("text:rash" in seen && "data:image/gif;base64,R0lG" in seen) { seen }
+        // The GIF is transparent, so the node lays it on a ground.
+        check("text:rash" in seen && "data:image/png;base64,iVBOR" in seen) { seen }
 
         client.prepare("named", draft)
         same(client.chat("named", draft).toList().joinToString(""), seen)
