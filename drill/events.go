@@ -13,6 +13,7 @@ import (
 	"larchmere.example/blindlot/drill/record"
 	"larchmere.example/blindlot/drill/rig"
 	"larchmere.example/blindlot/drill/workload"
+	"larchmere.example/blindlot/internal/base/sleep"
 	"larchmere.example/blindlot/internal/operator/controller/api"
 	"larchmere.example/blindlot/internal/verify/attest"
 )
@@ -137,13 +138,7 @@ func (c *conductor) action(e workload.Event) func(context.Context, *step) error 
 	case e.Do == workload.Revoke:
 		return c.revoke
 	case e.Do == workload.RotateTokenKey:
-		return func(ctx context.Context, _ *step) error {
-			rotated, err := c.rig.Operator().RotateKey(ctx, api.TokenKey, false)
-			if err == nil && !rotated.WaitsUntil.IsZero() && rotated.HeldBecause == "" {
-				return fmt.Errorf("the token key is promised until %s", rotated.WaitsUntil)
-			}
-			return err
-		}
+		return c.rotateTokenKey
 	}
 	return nil
 }
@@ -234,4 +229,28 @@ func (c *conductor) revoke(ctx context.Context, s *step) error {
 	effect, err := c.rig.Operator().Revoke(ctx, api.Revocation{Release: c.measurements[s.Release]})
 	s.target = fmt.Sprintf("%d seats taken out", effect.LiveBefore-effect.LiveAfter)
 	return err
+}
+
+// rotateTokenKey fails unless the key changes, at once or when the shard that holds it back is heard.
+func (c *conductor) rotateTokenKey(ctx context.Context, s *step) error {
+	op := c.rig.Operator()
+	before, err := op.Status(ctx)
+	if err != nil {
+		return err
+	}
+	rotated, err := op.RotateKey(ctx, api.TokenKey, false)
+	if err != nil || rotated.WaitsUntil.IsZero() {
+		return err
+	} else if rotated.HeldBecause == "" {
+		return fmt.Errorf("the token key is promised until %s", rotated.WaitsUntil)
+	}
+	s.then = func(ctx context.Context) error {
+		for sleep.For(ctx, time.Second) == nil {
+			if now, err := op.Status(ctx); err == nil && now.TokenEpoch > before.TokenEpoch {
+				return nil
+			}
+		}
+		return fmt.Errorf("the token key never changed: %s", rotated.HeldBecause)
+	}
+	return nil
 }
