@@ -152,6 +152,8 @@ const none = ""
 
 var stories = map[string]map[string]func(*story){
 	none: {
+		"a token that never left serves another question": func(s *story) { s.reuse(record.Ordinary).Attempts[0].Unsent = true; s.refuse() },
+		"a token that leaves in its second envelope":      func(s *story) { resend(s, false); s.q.Attempts[0].Unsent = true },
 		"one answer":                                      func(*story) {},
 		"a replay that is refused":                        func(s *story) { s.reuse(record.ReplayedToken); s.refuse() },
 		"the whole budget":                                func(s *story) { s.redraw(4) },
@@ -297,8 +299,21 @@ var stories = map[string]map[string]func(*story){
 	},
 	Plaintext: {"a leak": func(s *story) { s.after = append(s.after, &record.Leak{}) }},
 	MarkedDevices: {
-		"a header":                  func(s *story) { s.notes[0].Request += "X-Device: 1\r\n" },
-		"one token, two questions":  func(s *story) { s.reuse(record.Ordinary); s.refuse() },
+		"a header":                 func(s *story) { s.notes[0].Request += "X-Device: 1\r\n" },
+		"one token, two questions": func(s *story) { s.reuse(record.Ordinary); s.refuse() },
+		"a token that a node opened, and that never left": func(s *story) { s.attempt.Unsent = true },
+		"a token that left in its second envelope, on two questions": func(s *story) {
+			q := s.reuse(record.Ordinary)
+			s.refuse()
+			q.Attempts = append(q.Attempts, q.Attempts[0])
+			q.Attempts[0].Unsent = true
+		},
+		"a token that left, and is then said not to have": func(s *story) {
+			q := s.ask(1)
+			s.refuse()
+			q.Attempts = append(q.Attempts, q.Attempts[0])
+			q.Attempts[1].Unsent = true
+		},
 		"a spent token sent again":  func(s *story) { s.ask(1); resend(s, true); s.q.Result, s.notes = record.Failed, s.notes[1:] },
 		"a key made for the device": func(s *story) { s.after = append(s.after, &record.Breach{Promise: record.Marked}) },
 	},

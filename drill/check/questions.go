@@ -19,12 +19,14 @@ type question struct {
 }
 
 type attempt struct {
-	token           token
-	measurement     unique.Handle[digest]
-	key             uint64
-	seat            uint32
-	started, unsent bool
-	opened          uint8
+	token       token
+	measurement unique.Handle[digest]
+	key         uint64
+	seat        uint32
+	started     bool
+	// unsent is the phone's last word on the attempt's token in this question: that it never left, and may serve another.
+	unsent bool
+	opened uint8
 }
 
 // A token is half of a token's digest, which is still too long to collide by chance.
@@ -77,8 +79,17 @@ func (c *checker) asked(q *record.Question) {
 		}
 		// After an earlier attempt at the same seat, it may have been that one's token that started the answer.
 		again := slices.ContainsFunc(q.Attempts[:i], func(b record.Attempt) bool { return b.Seat == a.Seat })
+		unsent := false
+		for _, b := range q.Attempts[i:] {
+			if b.Token == a.Token {
+				unsent = b.Unsent
+			}
+		}
+		if unsent && slices.ContainsFunc(q.Attempts, func(b record.Attempt) bool { return b.Token == a.Token && !b.Unsent }) && q.Purpose == record.Ordinary {
+			c.broke(MarkedDevices, "question %d took a token for unsent that it had sent before", q.ID)
+		}
 		c.attempts = append(c.attempts, attempt{
-			token: tokenOf(a.Token), measurement: unique.Make(a.Measurement), key: a.Key, seat: a.Seat, started: a.Started && !again, unsent: a.Unsent,
+			token: tokenOf(a.Token), measurement: unique.Make(a.Measurement), key: a.Key, seat: a.Seat, started: a.Started && !again, unsent: unsent,
 		})
 	}
 }
@@ -155,8 +166,13 @@ func (c *checker) judgeQuestions() {
 		}
 		for _, a := range attempts {
 			u := uses[a.token]
-			// Bad requests are given used tokens on purpose.
-			if q.purpose == record.Ordinary && (!a.unsent || a.opened > 0) {
+			switch {
+			case q.purpose != record.Ordinary: // Bad requests are given used tokens on purpose.
+			case a.unsent && a.opened > 0:
+				// Only the phone knows what it has sent, so the nodes check its word each time, whether or not the token is used again.
+				// A way round its gate then shows with the first question that gets through.
+				c.broke(MarkedDevices, "seat %d opened question %d, whose phone says that the token never left", a.seat, id)
+			case !a.unsent:
 				if u.sentBy != 0 && u.sentBy != id {
 					c.broke(MarkedDevices, "questions %d and %d were sent with the same token", u.sentBy, id)
 				}
