@@ -37,4 +37,4 @@ So the phone's clock alone decides, and a fresh view only shows that it is about
 ## Waiting for an answer that a node may hold
 
 The wait of 6.5 to 8 s now begins when an envelope leaves, and ends if a gateway says that its token is unspent, or that the node has no answer. So a seat that swallows an envelope in silence is left after 8 s, where the test allowed 3.
-An app that allows 5 s would never have got a named answer away from a dead seat, since each call waits afresh. So a retry that the servers have already left unanswered, or whose region is lost, waits half of its time, if the whole wait does not fit.
+An app that allows 5 s would never have got a named answer away from a dead seat, since each call waits afresh. We first halved the wait of any retry that had gone unanswered, and [a pause of 4 s then replaced a polled answer](bugs/short-pause-replaces-polled-answer.md). Now the waits of short calls add up, by the tie's `FailingSince`. A call in a lost region still waits half of its time, if the whole wait does not fit.

@@ -18,6 +18,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [answer-names-next-release](answer-names-next-release.md): An answer named a release that had not written it
 - [answers-break-with-no-fault](answers-break-with-no-fault.md): Answers broke under load with no fault
 - [any-value-becomes-object](any-value-becomes-object.md): A value of any type could only be an object
+- [archive-keeps-partial-binaries](archive-keeps-partial-binaries.md): A killed archive left partial binaries
 - [archive-never-checks-itself](archive-never-checks-itself.md): An archive with a flipped bit was called whole
 - [archive-of-another-log](archive-of-another-log.md): The archive took another log for this one
 - [archive-ready-in-witness-outage](archive-ready-in-witness-outage.md): In an outage of witnesses the archive said that it had caught up
@@ -119,6 +120,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [deep-schema-panics](deep-schema-panics.md): A very deep schema panicked the app
 - [departed-seats-pick-restored-release](departed-seats-pick-restored-release.md): Seats that had left the roster chose a restored fleet's release
 - [deputy-lacks-retired-signature](deputy-lacks-retired-signature.md): Witnesses that knew only a retired key did not cosign for a deputy
+- [despite-leaves-revoked-chip-in](despite-leaves-revoked-chip-in.md): A draft offered --despite for a revoked chip, and that seat stayed in
 - [digest-key-copied-late](digest-key-copied-late.md): A digest key that came after its config was never read
 - [digest-key-retired-in-use](digest-key-retired-in-use.md): The manual's steps deleted the digest key that was in use
 - [disclaimer-attracts-chats](disclaimer-attracts-chats.md): A seat that began with the app's disclaimer attracted other chats
@@ -199,6 +201,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [ground-hides-labels](ground-hides-labels.md): The node painted a chart's labels out
 - [grouped-digits-change-numbers](grouped-digits-change-numbers.md): A model whose tokens hold several digits had a call's number changed
 - [growing-ledger-burns-keys](growing-ledger-burns-keys.md): One pause in a growing ledger used up the hour's keys
+- [guarded-copy-opens-the-gate](guarded-copy-opens-the-gate.md): Asking for the guard again kept an upload going with no view
 - [guessed-opening-gets-the-secret](guessed-opening-gets-the-secret.md): A stranger at a shared proxy could confirm a guess at a chat's opening
 - [half-a-part-watches-the-node](half-a-part-watches-the-node.md): A relay watches a node with half of an upload
 - [halt-sends-seat-back-twice](halt-sends-seat-back-twice.md): A halt sent a seat back twice, to the release that had failed on it
@@ -497,6 +500,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [reasoning-budget-aborts-server](reasoning-budget-aborts-server.md): A budget for reasoning aborts llama.cpp beside a grammar
 - [reasoning-lost-between-calls](reasoning-lost-between-calls.md): A model lost its own reasoning between calls of tools
 - [reasoning-passes-for-answer](reasoning-passes-for-answer.md): Reasoning was served as the answer under some templates
+- [recall-of-cut-photo-never-gets-a-view](recall-of-cut-photo-never-gets-a-view.md): A named question whose upload was cut failed at every retry
 - [recall-wins-free-draws](recall-wins-free-draws.md): Servers won free draws from a call that read a named answer again
 - [receipt-passes-without-approval](receipt-passes-without-approval.md): One byte of a receipt switched off the check of its approval
 - [receipt-with-unlogged-root](receipt-with-unlogged-root.md): A receipt could name a trust root that was never logged
@@ -591,6 +595,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [reused-name-keeps-replaced-machine](reused-name-keeps-replaced-machine.md): A replaced machine was still accepted if its name had been used before
 - [revoke-then-slow-download](revoke-then-slow-download.md): A slow download after a revocation halted a sound release
 - [rollback-after-restore](rollback-after-restore.md): After a restore, a rollback went nowhere
+- [rollback-overruns-in-silence](rollback-overruns-in-silence.md): An urgent rollback ran far over its time, and did not say so
 - [rollback-reaches-abandoned-release](rollback-reaches-abandoned-release.md): A rollback reached a release that the fleet had gone back from
 - [rollback-reaches-release-published-earlier](rollback-reaches-release-published-earlier.md): A rollback reached a release that the fleet had left, if that was published first
 - [rollback-repeated](rollback-repeated.md): A repeated rollback went forward again
@@ -643,6 +648,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [short-cut-loses-tokens-and-quota](short-cut-loses-tokens-and-quota.md): A cut of 2.6 s lost tokens and whole quotas
 - [short-drain-costs-redraws](short-drain-costs-redraws.md): A short `drain` made planned work cost redraws
 - [short-pause-of-node-breaks-answers](short-pause-of-node-breaks-answers.md): A node that paused for 5.5 s lost its readers
+- [short-pause-replaces-polled-answer](short-pause-replaces-polled-answer.md): A pause of 4 s replaced the answer of an app that polls
 - [shorter-key-lifetime](shorter-key-lifetime.md): A shorter `min_key_lifetime` locked phones out, or lengthened an outage
 - [sibling-in-another-case-ends-node](sibling-in-another-case-ends-node.md): A new file whose name differed only in case ended the node
 - [sick-seat-uses-up-redraws](sick-seat-uses-up-redraws.md): A slow node used up redraws, and a question failed beside eight sound seats

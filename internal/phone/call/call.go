@@ -274,6 +274,9 @@ func (c *Call) facts(now Time) question.Facts {
 		Wary:         c.seat.wary && snap.drawable != nil && c.lot(snap).from != nil,
 		Waiting:      d.backingOff,
 	}
+	if since := c.seat.seating.FailingSince; !since.IsZero() {
+		f.Failing = now.Steady.Add(since.Sub(now.Wall))
+	}
 	f.View.Cosigned -= min(d.clock.lead(now), 0)
 	if c.goal == question.Answer { // A question that adopts a preparation's upload watches the gate for it.
 		f.Gate = d.gate(now, c.seat.exposure)

@@ -86,7 +86,11 @@ func (c *Call) End(now Time, e Ending) (_ Record, cancel *Request) {
 	}
 	r := Record{How: c.ending(e), Content: new(c.question.Content), device: c.device, seating: c.seat.seating, wait: new(c.seat.waitsUntil)}
 	c.seat.turn.hear(c.question.Said+e.Text, c.question.Sampled && c.question.Said == "")
-	r.seating.Heard, c.seat.turn = c.question.Chat && c.answer.delivered, nil // A request that saw the answer open must not undo that.
+	c.seat.turn = nil // A request that saw the answer open must not undo that.
+	since, heard := c.machine.Awaited(c.seat.sealed.paidAt())
+	if r.seating.Heard, r.seating.FailingSince = heard, (time.Time{}); !since.IsZero() {
+		r.seating.FailingSince = now.Wall.Add(since.Sub(now.Steady))
+	}
 	return r, cancel
 }
 

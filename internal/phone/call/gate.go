@@ -23,8 +23,10 @@ const (
 type exposure struct {
 	// releases have been sealed an envelope, and so the keys of the parts. Without any, the parts are only noise.
 	releases []attested.Measurement
-	// guarded is when a relay was last asked to vouch for the view, which counts as a fetch. It is zero for never.
+	// guarded is when the first envelope asked a relay to vouch for the view, or zero. That counts as a fetch: if the relay refuses,
+	// no node has the parts' keys. Once an envelope is sent, a node may have them whatever a relay says, so asking again counts for nothing.
 	guarded time.Time
+	sent    bool
 }
 
 // gate says whether the device's newest view lets bytes with that exposure leave.

@@ -230,7 +230,7 @@ func (c *Call) fillForGateway(now Time, x *Request, s question.Send, through Reg
 	default:
 		x.Mode = outer.Chunked
 	}
-	if s.Guard && x.Stock {
+	if e := c.seat.exposure; s.Guard && (x.Stock || e.sent && c.device.gate(now, e) >= question.Shut) {
 		return &question.Fault{Cause: question.Unguarded}
 	}
 	return nil
@@ -241,7 +241,7 @@ func (c *Call) fillForSeat(now Time, x *Request, s question.Send) {
 	if s.Need != question.Bundle && !s.Bare {
 		x.exposure = c.seat.exposure
 	}
-	if s.Guard {
+	if s.Guard && !x.exposure.sent {
 		// The relay's word lasts as long as a fetched view would, but no longer than the view may be guarded.
 		x.exposure.guarded = now.Wall.Add(min(0, timing.GuardedAge-timing.SealAge-now.Wall.Sub(c.snapshot().drawable.Time())))
 	}
@@ -261,7 +261,7 @@ func (c *Call) fillForSeat(now Time, x *Request, s question.Send) {
 	case s.Bare:
 		x.Message = c.seat.sealed.Resume()
 	default:
-		x.Message = c.seat.sealed.Ask(s.Patient)
+		x.Message, x.exposure.sent = c.seat.sealed.Ask(s.Patient), true
 	}
 	x.Inner = x.Message.Pieces
 	if x.Message.Paying {

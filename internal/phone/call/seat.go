@@ -274,7 +274,7 @@ func (c *Call) hold(seating draw.Seating, kind DrawKind) {
 
 	// A sender's request that holds no answer opens a chat, so it has a new question's priority and a bundle of its own.
 	opens := seating.Daily && c.question.Answers == 0
-	s := question.Seating{Daily: seating.Daily, Retry: seating.Kind == draw.Retry, Ahead: kind == Ahead, Unanswered: seating.Counted}
+	s := question.Seating{Daily: seating.Daily, Retry: seating.Kind == draw.Retry, Ahead: kind == Ahead}
 	s.Later = first && (seating.Continues || seating.Daily && !opens)
 	var work *preparation
 	if first {

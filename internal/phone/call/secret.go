@@ -35,7 +35,7 @@ type sealing struct {
 	at   time.Time
 }
 
-// Seals is what a later call must know of a named answer's envelopes. An answer that v0.7 stored has the zero Seals.
+// Seals is what a later call must know of a named answer's envelopes. It has at least one release.
 type Seals struct {
 	KeyID    attested.KeyID         `json:"key_id"` // that the stored receipt is for
 	Releases []attested.Measurement `json:"releases"`
@@ -50,11 +50,7 @@ type Recall struct {
 }
 
 func (r *Recall) pick() draw.Pick {
-	p := draw.Pick{Seat: r.Seat, Live: r.Live}
-	if len(r.Releases) > 0 {
-		p.Release = r.Releases[len(r.Releases)-1]
-	}
-	return p
+	return draw.Pick{Seat: r.Seat, Live: r.Live, Release: r.Releases[len(r.Releases)-1]}
 }
 
 func (r *Recall) takeUp() *secret {
@@ -76,7 +72,7 @@ func (s *secret) opened(head framed.Fields) (changed, known bool) {
 		return false, len(s.releases) <= 1
 	}
 	for i, named := range slices.Backward(s.seals) {
-		if named.key == attested.KeyID(key) || named.key == (attested.KeyID{}) {
+		if named.key == attested.KeyID(key) {
 			changed, s.seals = i < len(s.seals)-1, s.seals[:i+1]
 			return changed, true
 		}

@@ -36,7 +36,7 @@ func (c *Client) lookUp(ctx context.Context, name string, q *call.Question) (n n
 	asked := fmt.Appendf(nil, "%x %q %q %q %x", q.Caller, name, q.Model, q.Request.Head.Path, sha256.Sum256(q.Request.Body))
 	q.Named, n.own.Key = true, st.AnswerKey(q.Content.Sender(), sha256.Sum256(asked))
 	kept, err := device.TakeUpAnswer(ctx, c.opts.Storage, n.own.Key, c.now())
-	if len(kept.Secret) == layout.SecretSize && json.Unmarshal(kept.Receipt, &n) == nil && n.Receipt != nil {
+	if len(kept.Secret) == layout.SecretSize && json.Unmarshal(kept.Receipt, &n) == nil && n.Receipt != nil && len(n.Seals.Releases) > 0 {
 		q.Recall, n.own = &call.Recall{Answer: kept, Seals: n.Seals, Seat: n.Details.Seat, Live: uint32(n.Details.LiveSeats)}, kept
 	}
 	return n, err

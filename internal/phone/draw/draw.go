@@ -116,10 +116,10 @@ type Seating struct {
 	Crowded bool
 	// Warned reports that the question is no retry, and took its seat while that pool's alarm was wary.
 	Warned bool
-	// Counted reports that the servers have left the same request, or its sender's last, unanswered.
-	Counted bool
-	Moves   uint8 // that its tie has paid for
-	// Heard is for the caller to set before End, if part of an answer has reached the app.
+	// FailingSince is its tie's. Before End the caller replaces it with when the question began to wait for a seat that is still out of reach, or zero.
+	FailingSince time.Time
+	Moves        uint8 // that its tie has paid for
+	// Heard is for the caller to set before End, if the seat has sent part of an answer.
 	Heard bool
 
 	content Content

@@ -33,6 +33,9 @@ func (s *State) End(q Seating, how Ending, now time.Time) {
 		if s.use(tie, time.Time{}, now); how == Answered || how == Settled || q.Heard {
 			tie.FailingSince = time.Time{}
 		}
+		if !q.FailingSince.IsZero() && tie.Seat == q.Seat && how != Answered && how != Settled {
+			tie.fail(q.FailingSince)
+		}
 		if tie.Of != OfChat {
 			s.count(tie, how)
 		}

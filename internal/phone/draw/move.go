@@ -21,7 +21,7 @@ func (s *State) Move(q Seating, lot Lot, reserve int, now time.Time) (moved Seat
 			return q, false
 		}
 	}
-	if q.Pick, q.Moves = tie.Pick, tie.Moves; q.Daily {
+	if q.Pick, q.Moves, q.FailingSince = tie.Pick, tie.Moves, tie.FailingSince; q.Daily {
 		q.Tie = tie.ID
 	}
 	return q, paid
@@ -44,9 +44,7 @@ func (s *State) tieOf(q Seating, now time.Time) *Tie {
 
 // mayMove reports whether a tie may pay for a move. It notes when the tie first wanted to.
 func (s *State) mayMove(tie *Tie, reserve int, now time.Time) bool {
-	if tie.FailingSince.IsZero() || now.Before(tie.FailingSince) {
-		tie.FailingSince = now
-	}
+	tie.fail(now)
 	// Servers can fail a victim unseen, so only a logged bar shows a chat to more seats than it could have paid for.
 	most, mostIfBarred, kept := uint8(MaxMoves), uint8(2*MaxMoves), uint8(0)
 	if tie.Daily {

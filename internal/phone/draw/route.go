@@ -128,10 +128,10 @@ func (s *State) open(r route, p Pick, toll Toll, kind Kind, c Content, now time.
 // seat records that a request is in flight under its route's tie.
 func (s *State) seat(r route, kind Kind, c Content, now time.Time) Seating {
 	tie := r.tie
-	q := Seating{Kind: kind, Tie: tie.ID, request: tie.ID, content: c, Counted: tie.Counted, Warned: kind != Retry && s.In(tie.Account()).Alarm.Wary()}
+	q := Seating{Kind: kind, Tie: tie.ID, request: tie.ID, content: c, FailingSince: tie.FailingSince, Warned: kind != Retry && s.In(tie.Account()).Alarm.Wary()}
 	if tie.Of == OfChat {
 		request := s.ask(tie, r.keys, kind == Later, now)
-		request.Sender, q.request, q.Counted = r.keys.sender, request.ID, request.Counted
+		request.Sender, q.request = r.keys.sender, request.ID
 		s.use(request, now, now)
 	}
 	tie.Sender = r.keys.sender

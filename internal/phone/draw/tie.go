@@ -52,7 +52,7 @@ type Tie struct {
 	Started time.Time
 	// BarredSince is when the first of an unbroken run of verified manifests barred the seat, or zero.
 	BarredSince time.Time
-	// FailingSince is when a request first wanted to leave the seat and could not, since the seat last answered, or zero.
+	// FailingSince is when a request first wanted to leave the seat and could not, or waited there in vain for its answer, since the seat last answered, or zero.
 	FailingSince time.Time
 	// Counted says that a request's or a sender's failure has counted toward the alarm, which no retry does again.
 	Counted bool
@@ -165,6 +165,13 @@ func (t *Tie) inFlight(now time.Time) bool {
 }
 
 func earliest(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// fail notes that the tie's seat has been failing since a time, unless an earlier one is on record.
+func (t *Tie) fail(since time.Time) {
+	if t.FailingSince.IsZero() || since.Before(t.FailingSince) {
+		t.FailingSince = since
+	}
+}
 
 func (t *Tie) reseat(p Pick, moves uint8) {
 	p.Daily = t.Of == OfSender

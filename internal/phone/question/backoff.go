@@ -156,7 +156,7 @@ func (c *Call) around(d time.Duration) time.Duration { return d/2 + c.Jitter(d) 
 func (m *Machine) Limit() time.Time {
 	kept := max(timing.Retention, m.call.Linger+timing.ReaderWait) // a node takes some seconds to miss its reader
 	switch deadline, progress := m.call.Deadline, m.backOff.progress; {
-	case m.seat.held && !m.seat.recalled && (deadline.IsZero() || deadline.Sub(progress) > kept):
+	case m.seat.heard() && (deadline.IsZero() || deadline.Sub(progress) > kept):
 		return progress.Add(kept)
 	case deadline.IsZero():
 		return progress.Add(patience + m.backOff.slept)

@@ -41,6 +41,8 @@ type Facts struct {
 	Gate Gate
 	// Paid is when the first envelope left that may have started an answer at the question's seat, or zero.
 	Paid time.Time
+	// Failing is since when earlier calls have waited in vain at that seat, or zero.
+	Failing time.Time
 	// Sources are the servers that may be asked for a view. They are needed only while it is doubtful.
 	Sources []string
 	// Relays is the number of the relays.

@@ -427,8 +427,9 @@ func (m *Machine) failEngine(fault Fault) {
 // failPart sends a part again if an envelope counts on it. Otherwise it is dropped, and the next seal decides how the body goes.
 func (m *Machine) failPart(now time.Time, f Facts, r *request, fault Fault) {
 	counted := m.seat.sealed || m.seat.held
-	if m.requests.alive(Part) || counted && f.Gate >= Shut {
+	if _, owed := m.owedPart(); m.requests.alive(Part) || owed && counted && f.Gate >= Shut {
 		// Another copy is on its way, or must wait for a view. A message that came before it waits a little, and is sent again.
+		// A recall owes no part, since only the earlier call had it, so no view would help.
 		if r.need == Message {
 			m.pause(now, f, r.relay, fault)
 		}

@@ -1,6 +1,7 @@
 package question
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,9 @@ func FuzzMachine(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		settings := args{"attempts=4", []string{"size=100", "size=300000"}[dice.IntN(2)], []string{"", "stock"}[dice.IntN(2)]}
+		if dice.IntN(3) == 0 {
+			settings = append(settings, "deadline=5s")
+		}
 		c := &chaos{t: t, world: newWorld(settings), dice: dice, open: map[ID]Send{}}
 		began := c.now
 		for range 20_000 {
@@ -41,11 +45,40 @@ type chaos struct {
 
 	sends, tokensTaken  int
 	hasSeat, appHasPart bool
+
+	// exposed says that an envelope has been sealed at the seat, and revoked that the view has since revoked its release.
+	exposed, revoked bool
+	// recalls says that the first seat may hold an earlier call's answer, until the question asks again.
+	// missing counts the times that its node has then said that it lacks a part.
+	recalls bool
+	missing int
+}
+
+// present adds the gate to the facts, as package call works it out.
+func (c *chaos) present() Facts {
+	f := c.world.present()
+	switch {
+	case !c.exposed:
+	case c.revoked:
+		f.Gate = Revoked
+	case f.View.Age > timing.SealAge:
+		f.Gate = Shut
+	case f.View.Age > 10*time.Second:
+		f.Gate = Closing
+	}
+	return f
 }
 
 func (c *chaos) chance(n int) bool { return c.dice.IntN(n) == 0 }
 
 func (c *chaos) step() (done bool) {
+	if !c.call.Deadline.IsZero() && !c.now.Before(c.call.Deadline) {
+		return true
+	}
+	if c.chance(40) {
+		c.fetched = c.fetched.Add(-[]time.Duration{11 * time.Second, timing.SealAge}[c.dice.IntN(2)]) // The phone has slept.
+	}
+	c.revoked = c.revoked || c.exposed && c.chance(100)
 	facts := c.present()
 	switch a := c.Next(c.now, facts).(type) {
 	case Draw:
@@ -73,17 +106,23 @@ func (c *chaos) step() (done bool) {
 		}
 	case Seal:
 		c.require(!c.appHasPart && c.Attempts() < 4, "a seal after delivery, or one too many")
+		c.require(facts.Gate != Revoked, "a seal beside parts that a revoked release can read")
+		c.exposed = true
 		c.Sealed()
 	case Restart:
 		c.require(!c.appHasPart, "a restart after delivery")
+		c.exposed, c.revoked, c.recalls, c.facts.Paid = c.exposed && !c.revoked, false, false, time.Time{}
 	case Settle:
 		c.facts.View.Doubtful = false
 	case Send:
-		c.check(a, facts.View)
+		c.check(a, facts)
 	case Drop:
 		delete(c.open, a.ID)
 	case Wait:
 		c.require(a.Until.After(c.now), "a wait that never ends, or is over")
+		for _, s := range c.open {
+			c.require(s.Need != Part || facts.Gate < Shut, "an upload goes on behind a shut gate")
+		}
 		c.pass(a.Until)
 	case Done:
 		return true
@@ -98,13 +137,26 @@ func (c *chaos) require(ok bool, violation string) {
 }
 
 func (c *chaos) seatAnew() {
-	c.hasSeat = true
-	c.facts.View.Bars = false
+	c.recalls = !c.hasSeat && c.chance(4)
+	c.hasSeat, c.exposed, c.revoked = true, c.recalls, false
+	c.facts.View.Bars, c.facts.Paid, c.facts.Failing = false, time.Time{}, time.Time{}
+	if c.chance(3) {
+		c.facts.Failing = c.now.Add(-time.Duration(c.dice.IntN(12)) * time.Second)
+	}
+	if c.recalls {
+		c.fetched = c.fetched.Add(-time.Duration(c.dice.IntN(2)) * time.Minute)
+		c.Seated(Seating{Recalled: true})
+		return
+	}
 	c.Seated(Seating{History: [][]int{nil, nil, {100}, {100, 100}}[c.dice.IntN(4)]})
 }
 
-func (c *chaos) check(s Send, v View) {
-	if s.Need == Message && !s.Bare {
+func (c *chaos) check(s Send, f Facts) {
+	envelope := s.Need == Message && !s.Bare
+	c.require(f.Gate < Shut || !envelope && s.Need != Part, "an envelope or a part left through a shut gate")
+	c.require(!c.recalls || c.missing <= maxPartFailures || c.appHasPart, "a recall waits for a part that it does not have")
+	if v := f.View; envelope {
+		c.facts.Paid = cmp.Or(c.facts.Paid, c.now)
 		c.require(v.Proven && !v.Bars && v.Age <= timing.SealAge, "an envelope left under a view that forbids it")
 	}
 	c.sends++
@@ -143,8 +195,17 @@ func (c *chaos) pass(until time.Time) {
 		if s.Need == Message {
 			failures = append(failures, "stale-key", "token", "shard", "not-held", "part-missing", "engine")
 		}
+		failure := failures[c.dice.IntN(len(failures))]
+		if c.recalls && s.Need == Message && (c.missing > 0 || failure == "part-missing") {
+			failure = "part-missing" // No part will come, so the node goes on saying it.
+			c.missing++
+		}
+		fault := faultOf(args{failure, []string{"", "spent"}[c.dice.IntN(2)]})
+		if !fault.Spent && c.chance(2) {
+			c.facts.Paid = time.Time{}
+		}
 		delete(c.open, s.ID)
-		c.Failed(c.now, c.present(), s.ID, faultOf(args{failures[c.dice.IntN(len(failures))], []string{"", "spent"}[c.dice.IntN(2)]}))
+		c.Failed(c.now, c.present(), s.ID, fault)
 	case s.Need != Message:
 		delete(c.open, s.ID)
 		c.Replied(c.now, s.ID, []byte("bundle"))

@@ -40,14 +40,29 @@ func (m *Machine) lostAt(f Facts) time.Time {
 	if f.View.Bars && m.seat.strikes > 0 {
 		wait = m.seat.evictedFor
 	}
-	switch deadline := m.call.Deadline; {
+	switch left := m.call.Deadline.Sub(since); {
 	case m.delivered:
 		wait = max(wait, m.call.Linger)
-	case (m.seat.unanswered || f.RegionLost) && !deadline.IsZero() && deadline.Sub(since) < wait+admitBy:
-		// The app allows too little time for the wait, and the seat or its region has failed it before. No retry would ever leave the seat.
-		wait = min(wait, deadline.Sub(since)/2)
+	case m.call.Deadline.IsZero() || left >= wait+admitBy:
+	case f.RegionLost:
+		wait = min(wait, left/2)
+	case !f.Failing.IsZero() && !m.seat.heard():
+		// The app allows too little time for the wait, so its calls' waits add up. Otherwise no retry would ever leave a dead seat.
+		wait = min(wait, max(left/2, f.Failing.Add(wait).Sub(since)))
 	}
 	return since.Add(wait)
+}
+
+// heard reports whether the seat has sent this call a chunk of the answer that it waits for.
+func (s *seat) heard() bool { return s.held && !s.recalled }
+
+// Awaited returns what the next call must know of this one's wait: since when the seat has been out of reach while it may hold
+// the answer, or zero, and whether it had sent any of that before. paid is as in Facts.
+func (m *Machine) Awaited(paid time.Time) (since time.Time, heard bool) {
+	if m.seat.strikes > 0 && (m.seat.held || !paid.IsZero()) {
+		since = m.seat.struck
+	}
+	return since, m.seat.heard()
 }
 
 // resumes reports whether the next message only asks for the answer, with no envelope and whatever the view says of the seat.

@@ -69,12 +69,11 @@ type Machine struct {
 
 // seat is all that a question forgets when it moves.
 type seat struct {
-	bundle            []byte // nil until one has come
-	cached            bool   // it came before this call, so it may simply have expired
-	admitted          bool   // it is verified
-	askRoom           bool   // as in its Seating
-	retry, unanswered bool   // likewise
-	rekeys            int
+	bundle         []byte // nil until one has come
+	cached         bool   // it came before this call, so it may simply have expired
+	admitted       bool   // it is verified
+	askRoom, retry bool   // as in its Seating
+	rekeys         int
 
 	sealed bool // there is an envelope that later messages repeat
 	raced  bool // a copy of the message has lost the token to another

@@ -11,8 +11,8 @@ import (
 type Seating struct {
 	// Later says that the seat is that of the question's conversation, and Retry that the app has asked the question before.
 	Later, Retry bool
-	// Recalled says that the seat may hold an earlier call's answer to it. Unanswered says that the servers have failed its last try.
-	Recalled, Unanswered bool
+	// Recalled says that the seat may hold an earlier call's answer to it.
+	Recalled bool
 	// Daily says that it is its sender's seat for the day, which can be left only twice.
 	Daily bool
 	// Ahead says that it was drawn from an old view, so a new one must have the chance to veto it.
@@ -53,7 +53,7 @@ func (m *Machine) Seated(s Seating) {
 		m.room = granted
 	}
 	m.seat = seat{askRoom: s.AskRoom, retry: s.Retry, bundle: s.Bundle, cached: s.Bundle != nil, part: partState{used: s.Part, stored: s.PartStored}}
-	m.seat.history.sizes, m.seat.unanswered, m.seat.held, m.seat.recalled = s.History, s.Unanswered, s.Recalled, s.Recalled
+	m.seat.history.sizes, m.seat.held, m.seat.recalled = s.History, s.Recalled, s.Recalled
 }
 
 // spacingPoll is how often a question that waits for a spaced draw looks whether an answer has ended the alarm.
