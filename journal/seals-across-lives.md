@@ -45,7 +45,17 @@ So a join that is cut short by a further stop, beside a crash, still breaks a sh
 | It tells its peers, and one that starts assumes a planned stop until it knows better (chosen) | A replica either ran when its peer stopped, or starts after. It needs no log and no new stored form |
 | Wait for ever | A machine that was shut down for good would stop a shard whose quorum runs. Tokens can be issued again |
 
-The cost: a replica that restarts, and has yet to vote, cannot know that a silent peer had crashed. If that meets a further crash, the break comes after five minutes, and not 12 s.
+That decides for whom a break waits. We first waited five minutes, and that was wrong: the controller cannot tell a replica that is about to start from one in maintenance.
+
+| The wait | Result |
+|---|---|
+| Five minutes | One crash beside a replica in maintenance stopped the only shard for 304 s, where v0.7 takes 5 s. It broke at the end all the same |
+| Five minutes while the shard is left out of the key, and else seconds | Not built. Phones drop their tokens for the key that leaves it out, so the wait would save no wallet. And it would stop questions, since half of the small quotas lie on one shard of two |
+| 12 s, as for a replica that has just fallen silent | Within the promise, but the shard is left out at 11 s, and then stays out until the next key |
+| 8 s (chosen) | Replicas that start 5 s apart keep their tokens, and a break still comes before the shard is left out |
+
+The promise says 4 s, since a stopped replica's last report counts for 3 s more, and can begin the wait early.
+The cost: a replica that restarts, and has yet to vote, cannot know that a silent peer had crashed. If that meets a further crash, the break comes after 8 s, and not 2 s.
 
 ## Checked
 

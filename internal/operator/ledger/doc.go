@@ -84,8 +84,8 @@
 //   - If the controller hears for 2 s a quorum of applicants, or at one moment all, with no hope of agreeing seals, it
 //     founds a life by a break, and puts the next token key in use.
 //   - If a replica that has not applied could complete the seals, the controller first waits until that one has been
-//     silent for 12 s, and no longer than that in all. It waits five minutes if every applicant with a seal says that
-//     the replica may have stopped by plan.
+//     silent for 12 s, and no longer than that in all. It waits 8 s for one that has been silent for longer, if every
+//     applicant with a seal says that it may have stopped by plan.
 //
 // Each replica reports to every replica of the log, by POST /v1/control/replica. A report counts for 3 s. Extension 42
 // of the manifest has each shard's life. A new shard's first life is founded like a break, and loses nothing.

@@ -69,7 +69,7 @@ func TestAShardWaitsForAStoppedReplicaThoughACrashedOneReturnsFirst(t *testing.T
 		b.Stop()
 		time.Sleep(founding.Grace)
 		a.Start()
-		time.Sleep(2 * founding.Grace)
+		time.Sleep(founding.PlannedGrace - time.Second)
 		r.restart(b)
 		r.remembers(tokens)
 		if life := r.life(); life.Origin != lives.Sealed {

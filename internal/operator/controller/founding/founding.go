@@ -136,10 +136,14 @@ func (s *Shard) Votes(now time.Time, life lives.Life) bool {
 	return s.census(now, life).voters.size() >= s.quorum()
 }
 
-// Returning reports whether a shard lacks a quorum of voters, and has one with the replicas that are back with seals. Its next life may then keep its epochs.
+// Returning reports whether a shard lacks a quorum of voters, and has one with the replicas that are back with seals that agree, or may yet.
+// Its next life may then keep its epochs.
 func (s *Shard) Returning(now time.Time, life lives.Life) bool {
 	c := s.census(now, life)
-	back := c.voters | s.withSeals(c.applicants, life)
+	back := c.voters | s.agreeing(c.applicants, life)
+	if s.mayWithdraw(c) {
+		back |= s.withSeals(c.applicants, life)
+	}
 	if life.Origin == lives.Sealed {
 		back |= c.founders
 	}

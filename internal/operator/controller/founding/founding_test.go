@@ -87,10 +87,17 @@ func TestWhenALifeIsFoundedAndByWhom(t *testing.T) {
 			p.send(2, Joining, nil)
 		}, Grace, lives.Broken, 0b011, 0},
 		"the third has stopped by plan, and stays away": {3, func(p *play) {
+			p.sending[2] = nil
+			p.run(time.Minute)
+			p.send(0, Applying, p.seal())
+			p.send(1, Applying, nil)
+			p.sending[0].Stopped = 0b100
+		}, 8 * time.Second, lives.Broken, 0b011, 0},
+		"the third has just stopped by plan, and stays away": {3, func(p *play) {
 			p.send(0, Applying, p.seal())
 			p.send(1, Applying, nil)
 			p.sending[0].Stopped, p.sending[2] = 0b100, nil
-		}, PlannedGrace, lives.Broken, 0b011, 0},
+		}, Grace - ReportEvery, lives.Broken, 0b011, 0},
 		"one seal is from before the other replica's restart": {3, func(p *play) {
 			later := p.seal()
 			later.Vector[1].Number++
@@ -143,7 +150,7 @@ func TestWhenALifeIsFoundedAndByWhom(t *testing.T) {
 		if c.origin == lives.Broken || c.origin == lives.New {
 			first = 8
 		}
-		if after := p.run(2 * PlannedGrace); after != c.after || p.life.Origin != c.origin || p.founders() != c.founders || p.asked != c.asked || p.life.First != first {
+		if after := p.run(10 * time.Minute); after != c.after || p.life.Origin != c.origin || p.founders() != c.founders || p.asked != c.asked || p.life.First != first {
 			t.Errorf("%s: after %v, with %03b asked to seal: %+v", name, after, p.asked, p.life)
 		}
 	}
@@ -176,6 +183,29 @@ func TestALeaderThatWasPausedOrIsNewListensFirst(t *testing.T) {
 		p.sending[2] = nil
 		if after := p.run(time.Minute); after != Grace {
 			t.Errorf("a break after %v", after)
+		}
+	}
+}
+
+func TestAShardIsReturningOnlyWithSealsThatMayAgree(t *testing.T) {
+	for name, c := range map[string]struct{ old, announced, want bool }{
+		"they agree":                          {want: true},
+		"one is from an old disk":             {old: true},
+		"the later run may yet be taken back": {old: true, announced: true, want: true},
+	} {
+		p := newPlay(3)
+		p.sending[2] = nil
+		p.run(Lapse)
+		p.send(0, Applying, p.seal())
+		p.send(1, Applying, p.seal())
+		if p.sending[0].Announced = c.announced; c.old {
+			p.sending[1].Seal.Vector[0].Number++
+		}
+		for _, r := range p.sending[:2] {
+			p.Hear(p.now, p.life, *r)
+		}
+		if got := p.Returning(p.now, p.life); got != c.want {
+			t.Errorf("%s: Returning is %v", name, got)
 		}
 	}
 }

@@ -17,9 +17,9 @@ const (
 	// Grace is how long a break waits for a replica that could complete a quorum of seals. It outlasts a stop of 10 s,
 	// with the time since the last report, the second in which a replica ends, and its start.
 	Grace = 12 * time.Second
-	// PlannedGrace takes its place for a replica that may have stopped by plan, and so has its seal on its disk. It outlasts
-	// a machine's reboot. It has an end because the shard takes no token meanwhile, and that machine may be gone for good.
-	PlannedGrace = 5 * time.Minute
+	// PlannedGrace is how long a break waits for a replica that may have stopped by plan, however long ago, and so has its seal on its disk.
+	// It lets replicas start a few seconds apart in any order. It must not exceed Grace, since the shard takes no token and gives no quota meanwhile.
+	PlannedGrace = 8 * time.Second
 )
 
 // Header is in the replies by which a gateway, an issuer or a replica of the log shows the controller that it knows lives.

@@ -12,13 +12,15 @@ import (
 )
 
 // planned stops and starts replicas in any order, for far longer than Grace, beside a log that stops, forgets and waits for its witnesses.
-// One replica may also crash, once, with or without its disk. Tokens from before it all must still be accepted.
+// One replica may also crash, once, with or without its disk. Tokens from before it all must still be accepted,
+// given that the stopped replicas are started in time once the others need them.
 func (w *world) planned() {
 	w.begin(lives.Unborn)
 	w.awaitAll()
 	epoch, steps := w.log.public().inUse, 2+w.rand.IntN(14)
 	crashAt := w.rand.IntN(steps + steps/4)
 	w.log.slowness = pick(w, 200*ms, 200*ms, 8*second)
+	w.startStoppedWhenNeeded()
 	rest := func() { w.pass(w.upTo(pick(w, 30*ms, 200*ms, 2*second, 6*second, founding.Grace+6*second))) }
 	for step := range steps {
 		if step == crashAt {
@@ -46,6 +48,58 @@ func (w *world) planned() {
 	}
 	w.awaitService("a shard after planned stops", 2*patience)
 	if w.breaks > 0 && !w.brokeInAJoin || w.breaks == 0 && !w.within(patience, func() bool { return w.acceptsNew(epoch) }) {
+		w.fail("lost tokens: the shard broke %d times", w.breaks)
+	}
+}
+
+// startStoppedWhenNeeded is an operator who starts the replicas that stopped by plan, once a quorum has run for 4 s and cannot vote, as P3 asks.
+func (w *world) startStoppedWhenNeeded() {
+	var quorumRan, fine time.Duration
+	w.every(100*ms, func() {
+		voters := slices.DeleteFunc(slices.Clone(w.processes), func(p *process) bool { return !p.replica.Voting() })
+		if len(w.processes) >= w.shape.Quorum() {
+			quorumRan = w.now
+		}
+		// The controller takes a gap that is shorter than Lapse for none.
+		if len(voters) >= w.shape.Quorum() || w.now-quorumRan > founding.Lapse+second {
+			fine = w.now
+		}
+		if w.now-fine < 4*second {
+			return
+		}
+		for _, at := range w.places {
+			if !at.crashed {
+				w.revive(at)
+			}
+		}
+	})
+}
+
+// crashBesideMaintenance has one replica stop by plan, and stay away. Enough others then crash to end the quorum, and start again at once.
+func (w *world) crashBesideMaintenance() {
+	w.begin(lives.Unborn)
+	w.awaitAll()
+	w.with(w.places[0], (*process).stop)
+	w.pass(founding.Grace + second)
+	for _, at := range w.places[1:w.shape.Quorum()] {
+		w.with(at, (*process).kill)
+		w.revive(at)
+	}
+	w.awaitService("a shard with a stopped replica and a break", founding.Grace)
+}
+
+// A crashes, and B stops by plan. Much later A starts again, and B 5 s after it.
+func (w *world) crashedReturnsFirst() {
+	w.begin(lives.Unborn)
+	w.awaitAll()
+	a, b, epoch := w.places[0], w.places[1], w.log.public().inUse
+	w.with(a, (*process).kill)
+	w.with(b, (*process).stop)
+	w.pass(founding.Grace + second)
+	w.revive(a)
+	w.pass(5 * second)
+	w.revive(b)
+	if w.pass(patience); w.breaks > 0 || !w.acceptsNew(epoch) {
 		w.fail("lost tokens: the shard broke %d times", w.breaks)
 	}
 }
@@ -184,7 +238,6 @@ func (w *world) oldAbsentee() {
 	w.awaitVote(a).kill()
 	w.awaitVote(b)
 	c = w.start(c.place, old)
-	w.within(founding.PlannedGrace, c.replica.Voting) // B may never have heard A vote
 	w.replay(token, w.awaitVote(c), w.awaitVote(b))
 }
 

@@ -108,22 +108,8 @@ func (w *world) calm() {
 	for _, at := range kept {
 		w.revive(at)
 	}
-	if !w.within(limit, func() bool { return w.acceptsNew(w.log.public().inUse) }) {
-		if !slices.ContainsFunc(w.processes, (*process).awaitsASeal) {
-			w.fail("stuck: a sound quorum with a log accepts no token after %v", limit)
-		}
-		w.awaitService("a sound quorum that waits for a seal", founding.PlannedGrace)
-	}
+	w.awaitService("a sound quorum with a log", limit)
 	w.pass(second)
-}
-
-// awaitsASeal reports whether the process has a seal, and thinks that a place with no process may have another.
-// The story "dead-and-crashed" checks that it thinks so of no replica whose crash it could see.
-func (p *process) awaitsASeal() bool {
-	report, _ := p.replica.Report()
-	return report.Seal != nil && slices.ContainsFunc(p.places, func(at *place) bool {
-		return len(p.in(at)) == 0 && report.Stopped>>at.index&1 != 0
-	})
 }
 
 func (w *world) snapshot(at *place) { at.snapshots = append(at.snapshots, at.disk.afterPowerLoss()) }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"larchmere.example/blindlot/internal/operator/controller/founding"
 	"larchmere.example/blindlot/internal/operator/ledger/core"
 	"larchmere.example/blindlot/internal/verify/manifest/lives"
 )
@@ -25,6 +24,9 @@ var stories = []struct {
 	{"old-absentee", core.Three, (*world).oldAbsentee},
 	{"dead-and-crashed-of-three", core.Three, (*world).deadAndCrashed},
 	{"dead-and-crashed-of-five", core.Five, (*world).deadAndCrashed},
+	{"crashed-returns-first", core.Three, (*world).crashedReturnsFirst},
+	{"crash-beside-maintenance-of-three", core.Three, (*world).crashBesideMaintenance},
+	{"crash-beside-maintenance-of-five", core.Five, (*world).crashBesideMaintenance},
 	{"unreachable-of-three", core.Three, (*world).unreachableVoter},
 	{"unreachable-of-five", core.Five, (*world).unreachableVoter},
 }
@@ -116,7 +118,6 @@ func (w *world) halfWritten() {
 	a.write(a.replica.Take())
 	a.kill()
 	a, b = w.start(a.place, a.own), w.start(b.place, b.own)
-	w.within(founding.PlannedGrace, a.replica.Voting) // the controller waits for C's seal
 	w.replay(token, w.awaitVote(a), w.awaitVote(b))
 }
 

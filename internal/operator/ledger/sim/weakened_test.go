@@ -87,7 +87,7 @@ var weakenings = []struct {
 	{"a founder that stops early leaves no seal", "mild", lost, []edit{{"core/life.go", "	if r.applied {", "	if false {"}}},
 	{"a run announces itself to a lone voter", "mild", lost, []edit{{"core/join.go", "(p.copied || !r.mayAnnounce())", "p.copied"}}},
 	{"a break waits for no seal", "mild", lost, []edit{{rule, "(sealed|s.maySeal(now, life, c, sealed)).size() < s.quorum()", "true"}}},
-	{"a break waits for no replica that stopped by plan", "planned", lost, []edit{{rule, "may |= s.awaited(life, sealed)", ""}}},
+	{"a break waits for no replica that stopped by plan", "crashed-returns-first", lost, []edit{{rule, "may |= s.awaited(life, sealed)", ""}}},
 	{"seals agree only if their vectors are equal", "planned/five", lost, []edit{{seals, "order < 0 && life.TrustsDisks()", "order < 0"}}},
 	{"an absentee's seal does not count", "planned", lost, []edit{{seals, "last.Listed() && (sealedLast", "false && (sealedLast"}}},
 	{"a voter that hears of a new life leaves no seal", "planned", lost, []edit{{"core/life.go", "r.seal() // which counts", "// which counts"}}},
