@@ -17,6 +17,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A shared proxy strands its users | Scripts `rollback-strands-senders`, `named-chats-stay-on-a-lost-node`, `unnamed-chats-spend-named-chats-redraws` | Not tried yet. Any cure must give servers no choice |
 | Every gateway loses its disk | `keystories.NothingIsAnsweredAfterEveryGatewayLosesItsDisk` | [Traced](bugs/lost-gateway-key-breaks-open-answers.md) |
 | Small quotas beside a stopped shard | `issuer.AStoppedShardHoldsBackAWholeSmallQuota` | [Two designs, neither built](vouchers.md) |
+| A break revives a silent issuer's voucher | `issuer.ABreakRevivesAVoucherThatAPeerHadWon` | [Why it is left](bugs/break-revived-spent-vouchers.md) |
 | A crash and a stop within one join | `sim.ACrashAndAStopWithinOneJoinBreakAShardOfThree` | [The rest of a fix](seals-across-lives.md) |
 | A full list of bars | Script `stolen-issuer-fills-bars-for-good` | It needs orders that the operator signs. A bound on peers' lists would also keep the operator's orders from spreading |
 | A second kill loses a batch | Script `second-kill-voids-open-order` | [The rest of a fix](bugs/stop-throws-away-a-batch.md) |

@@ -22,9 +22,11 @@ The ledger decides who gets a voucher, so copies, old disks and repeated message
 
 - A request that leaves part of a slot causes one more claim, at the account's next request. A batch of 64 takes five claims in place of four. A quota of 10 takes five in a day, in place of one.
 - An issuer keeps one more map entry for such an account, and so do two peers. Copies travel in batches, at most every 10 ms.
-- **A voucher waits while its shard is stopped.** Credit in memory did not, so an account with nothing else left can now be held back by a stop that comes after its first request. None is made while a shard is stopped.
+- **A voucher waits while its shard is stopped.** Credit in memory did not, so an account with nothing else left can now be held back by a stop that comes after its first request. Each is drawn on a shard that votes when it is made.
   We took that trade because one sick issuer is promised to stop nothing, and a shard of five stops only with three machines.
+- A break voids the copies, so the vouchers of an issuer that is gone by then are lost.
 - Going back to v0.7 in the middle of a day loses that day's vouchers. So does removing an issuer and both holders of its copies.
+  A stopping issuer cannot store them as credit for v0.7, since peers' copies would then pay a second time. It would have to win each first, at one claim for each account, and a removed issuer would then take the credit along.
 
 ## Small quotas beside a stopped shard: still open
 

@@ -46,6 +46,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [brackets-in-a-result-are-rejected](brackets-in-a-result-are-rejected.md): A tool's plain text was rejected as nested JSON
 - [break-after-rotation](break-after-rotation.md): A break soon after a rotation failed questions with `token-expired`
 - [break-did-not-wait-for-a-stopped-replica](break-did-not-wait-for-a-stopped-replica.md): A shard broke while a replica with a seal was still stopped
+- [break-revived-spent-vouchers](break-revived-spent-vouchers.md): A break revived vouchers that had been won
 - [brief-busy-blocks-sender](brief-busy-blocks-sender.md): One `busy` held a sender for 50 s beside free slots
 - [browser-runs-out-of-connections](browser-runs-out-of-connections.md): A browser's answers failed when its connections ran out
 - [burst-expires-in-storage-queue](burst-expires-in-storage-queue.md): A burst of questions expired together in the storage's queue
@@ -81,6 +82,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [control-tokens-in-text](control-tokens-in-text.md): Users' text was read as the model's control tokens
 - [conversion-stops-the-fleet](conversion-stops-the-fleet.md): A conversion to hardware went through though most seats failed its terms
 - [copy-restarted-beside-a-wavering-disk](copy-restarted-beside-a-wavering-disk.md): A replica could never finish copying a peer whose disk was slow now and then
+- [crash-beside-maintenance-stopped-a-shard](crash-beside-maintenance-stopped-a-shard.md): One crash beside a replica in maintenance stopped a shard for five minutes
 - [crash-costs-given-up-batch](crash-costs-given-up-batch.md): An issuer's crash cost the batch of a request that had been given up
 - [crash-forgets-a-joint-start](crash-forgets-a-joint-start.md): A ledger replica that crashed in a joint start forgot that start
 - [crash-forgets-an-old-peer](crash-forgets-an-old-peer.md): A ledger replica that crashed before it had voided forgot that its peer was old too
@@ -379,6 +381,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [no-alert-under-the-roster](no-alert-under-the-roster.md): Nothing warned the operator before phones refused a fleet under 80% of its roster
 - [no-finish-reason](no-finish-reason.md): An answer with no finish reason passed for a finished one
 - [no-rollback-after-upgrade](no-rollback-after-upgrade.md): The last rollout before an upgrade could not be rolled back
+- [no-voucher-beside-a-stopped-shard](no-voucher-beside-a-stopped-shard.md): Credit that was left while any shard was stopped never got a voucher
 - [node-exit-drops-cancel](node-exit-drops-cancel.md): A Node.js script that left an answer and ended never freed the node
 - [node-ignores-extra-authorities](node-ignores-extra-authorities.md): The npm package ignored an added authority
 - [node-offline-on-slow-link](node-offline-on-slow-link.md): Under Node.js a slow link was `offline`
@@ -404,6 +407,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [old-empty-replicas-after-restore](old-empty-replicas-after-restore.md): An empty replica of `04e153e` never learnt the era
 - [old-gateway-reaches-old-disks-in-turn](old-gateway-reaches-old-disks-in-turn.md): A gateway of the last release reached two old ledger disks in turn
 - [old-replacement-blocks-void](old-replacement-blocks-void.md): In an upgrade, a replica that `dd575e06` had replaced kept its shard from voiding
+- [old-seal-kept-a-stopped-shard-mapped](old-seal-kept-a-stopped-shard-mapped.md): A seal that agreed with none kept a stopped shard in the key's map
 - [old-secrets-undo-tls-rotation](old-secrets-undo-tls-rotation.md): Old secrets undid a TLS rotation
 - [old-token-sticks-to-stopped-shard](old-token-sticks-to-stopped-shard.md): A token of the key before stuck to its stopped shard, though the wallet had good ones
 - [old-topology-brings-back-witness](old-topology-brings-back-witness.md): An older topology brought removed witnesses back

@@ -28,6 +28,10 @@ type book struct {
 	Vouchers map[shortID]voucher
 	Copies   map[string]map[shortID]voucher
 	unsent   map[shortID]bool
+	// Memory is what the Copies are good for.
+	Memory ledgerMemory
+	// voucherDue has the accounts whose credit got no voucher because a shard was stopped.
+	voucherDue map[shortID]bool
 
 	// changed lists the accounts whose holdings have yet to come to rest. It is true for those that changed since the last look.
 	changed map[shortID]bool
@@ -80,7 +84,8 @@ type transfer struct {
 func newBook() *book {
 	return &book{
 		IDs: []bookID{bookID(rand.Uint64() | 1)}, Plain: map[shortID]totals{}, Holdings: map[shortID]*holding{}, Kept: map[string]map[shortID]uint32{},
-		Vouchers: map[shortID]voucher{}, Copies: map[string]map[shortID]voucher{}, unsent: map[shortID]bool{}, changed: map[shortID]bool{},
+		Vouchers: map[shortID]voucher{}, Copies: map[string]map[shortID]voucher{}, unsent: map[shortID]bool{}, voucherDue: map[shortID]bool{},
+		changed: map[shortID]bool{},
 	}
 }
 
@@ -125,6 +130,9 @@ func (b *book) inherit(earlier *book, otherName string) {
 		for id, signed := range accounts {
 			b.keep(issuer, id, signed)
 		}
+	}
+	if !b.follow(earlier.Memory) {
+		earlier.Copies = nil
 	}
 	for issuer, accounts := range earlier.Copies {
 		for id, v := range accounts {

@@ -28,6 +28,7 @@ const (
 type voucherList struct {
 	Issuer   string           `json:"issuer"`
 	Number   uint32           `json:"number"`
+	Memory   ledgerMemory     `json:"memory"`
 	Vouchers []accountVoucher `json:"vouchers"`
 }
 
@@ -49,7 +50,7 @@ func (q *quota) unsent() voucherList {
 				break
 			}
 		}
-		if list.Number = number; len(list.Vouchers) > 0 {
+		if list.Number, list.Memory = number, b.Memory; len(list.Vouchers) > 0 {
 			break
 		}
 	}
@@ -61,7 +62,7 @@ func (q *quota) sent(list voucherList) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, v := range list.Vouchers {
-		if b := q.books[list.Number]; b != nil && b.Vouchers[v.ID] == v.Voucher {
+		if b := q.books[list.Number]; b != nil && b.Memory == list.Memory && b.Vouchers[v.ID] == v.Voucher {
 			delete(b.unsent, v.ID)
 		}
 	}
@@ -128,7 +129,15 @@ func (s *server) serveVouchers(w http.ResponseWriter, r *http.Request) {
 		respond.Problem(w, errStopping)
 		return
 	}
-	for _, v := range list.Vouchers {
-		q.book(list.Number).keepCopy(list.Issuer, v.ID, v.Voucher)
+	q.keepCopies(list)
+}
+
+// keepCopies stores a list. The caller holds the lock.
+func (q *quota) keepCopies(list voucherList) {
+	// A sender that has yet to learn of a break sends its vouchers again once it has.
+	if b := q.book(list.Number); b.follow(list.Memory) {
+		for _, v := range list.Vouchers {
+			b.keepCopy(list.Issuer, v.ID, v.Voucher)
+		}
 	}
 }

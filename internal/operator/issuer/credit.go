@@ -111,7 +111,7 @@ replies:
 			found = max(found, news)
 		case h.mayHoldMore(t.daily, own) || q.inherited != nil:
 			found = max(found, unsettled)
-		case !peerMayLend && h.claimCopies(t, append(copies, h.book.copies(h.id)...)):
+		case !peerMayLend && h.claimCopies(t, append(copies, q.copies(h, t.number)...)):
 			found = news // they come last, so that their makers seldom meet a rival
 		}
 	})
@@ -180,10 +180,10 @@ func (q *quota) lend(ctx context.Context, epoch manifest.LedgerEpoch, query tall
 			*h.total(h.book.IDs[0], query.Book) += uint32(n)
 		}
 		if n < want {
-			reply.Abandoned, reply.Copies = maps.Clone(h.Abandoned), h.book.copies(h.id)
+			reply.Abandoned, reply.Copies = maps.Clone(h.Abandoned), q.copies(h, query.Number)
 			q.buy(ctx, epoch, query.Day, daily, h, h.claims(slotsFor(want-n)-h.claimsUnderWay(), isIdle), new(search))
 		}
-		q.makeVoucher(h)
+		q.makeVoucher(h, query.Number, &query.Day)
 		reply.Transfers, reply.Unsettled = slices.Clone(h.Transfers), h.mayHoldMore(daily, 0) || q.inherited != nil
 	})
 	return reply

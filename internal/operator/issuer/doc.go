@@ -21,9 +21,10 @@
 // An issuer tries slots in a random order. No request names a slot, so a reinstall or a second phone cannot confuse the
 // count.
 //
-//   - If a request leaves part of a slot, the issuer keeps it as the account's credit. While every shard votes, it
-//     exchanges that at once for a voucher: a slot whose j is random, at least 2³⁰ and below 2³¹, and worth j mod 16
-//     tokens. It sends two peers a copy, by POST /v1/vouchers, and must itself win the voucher to use it.
+//   - If a request leaves part of a slot, the issuer keeps it as the account's credit. It exchanges that at once for
+//     a voucher on a shard that votes: a slot whose j is random, at least 2³⁰ and below 2³¹, and worth j mod 16
+//     tokens. It sends two peers a copy, by POST /v1/vouchers, and must itself win the voucher to use it. A break
+//     voids all copies, since the ledger may forget which were won, and issuers then send their unclaimed ones again.
 //   - If the ledger's reply is lost or late, the issuer repeats the claim under the same random owner. If it abandons
 //     the claim and nobody has won the slot, the slot is claimed in the next round.
 //   - If a request fails, and leaves 16 tokens of credit or more, the issuer exchanges each 16 for a spare slot, whose

@@ -104,7 +104,7 @@ func Run(ctx context.Context, c Config, env serve.Env) error {
 	quota.name = id.Self().Name
 	quota.allShardsVote = func() bool { _, stopped := spends.Shards(); return len(stopped) == 0 }
 	source := logged{log, ring, spends}
-	quota.shardVotes = source.shardVotes
+	quota.shardVotes, quota.memory = source.shardVotes, source.memory
 	quota.inherit(string(c.DataDir))
 	spareFiles := quota.readSpares(string(c.DataDir))
 	defer func() {
@@ -184,6 +184,13 @@ func (l logged) shardVotes(day uint32, value [32]byte) bool {
 	}
 	epoch, open := m.LedgerEpoch(manifest.Quota, day)
 	return open && l.spends.ShardVotes(epoch, value)
+}
+
+func (l logged) memory(day uint32) ledgerMemory {
+	if m := l.latest(); m != nil {
+		return memoryIn(m, day)
+	}
+	return 0
 }
 
 func (l logged) witnessed() time.Time {

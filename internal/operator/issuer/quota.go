@@ -62,11 +62,13 @@ type tallyID struct {
 
 type quota struct {
 	ledger spender
-	// allShardsVote says whether a voucher that is made now could be claimed. madeVoucher wakes the sender of their copies.
+	// allShardsVote says whether any value could be claimed now. madeVoucher wakes the sender of the vouchers' copies.
 	allShardsVote func() bool
 	madeVoucher   chan struct{}
 	// shardVotes says whether a value could be claimed now in a day's epoch.
 	shardVotes func(number uint32, value [32]byte) bool
+	// memory gives the ledger's for a day, by the latest manifest.
+	memory func(number uint32) ledgerMemory
 	// name is the issuer's.
 	name string
 	// daily is the quota of an account that is in no class.
@@ -90,7 +92,7 @@ func newQuota(ledger spender, daily uint32) *quota {
 	return &quota{
 		ledger: ledger, daily: daily, recent: map[tallyID]*tally{}, books: map[uint32]*book{},
 		allShardsVote: func() bool { return false }, madeVoucher: make(chan struct{}, 1),
-		shardVotes: func(uint32, [32]byte) bool { return true },
+		shardVotes: func(uint32, [32]byte) bool { return false }, memory: func(uint32) ledgerMemory { return 0 },
 	}
 }
 
@@ -258,10 +260,11 @@ func (q *quota) release(number uint32, a account.Account, taken int, outcome tot
 	if taken == 0 && outcome == (totals{}) {
 		return
 	}
-	q.with(number, dayOf(a.ID, number), func(h *holding) {
+	day := dayOf(a.ID, number)
+	q.with(number, day, func(h *holding) {
 		h.reserved = max(h.reserved-taken, 0) // the book may have ended meanwhile
 		h.Totals.add(outcome)
-		q.makeVoucher(h)
+		q.makeVoucher(h, number, &day)
 		h.wake()
 	})
 }

@@ -117,6 +117,7 @@ func (f *simFleet) makeIssuer(s *simServer) {
 		defer peers.sessions.Close()
 		q := newQuota(spends, DefaultDailyQuota)
 		q.name, q.allShardsVote = s.Name, func() bool { _, stopped := spends.Shards(); return len(stopped) == 0 }
+		q.shardVotes = func(uint32, [32]byte) bool { return q.allShardsVote() }
 		q.inherit(dir)
 		files := q.readSpares(dir)
 		var keeping sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -68,6 +69,11 @@ func (q *quota) sweep(files *spareFiles) (latest uint32) {
 	}
 	for number, b := range q.books {
 		latest = max(latest, number)
+		b.follow(q.memory(number))
+		if len(b.voucherDue) > 0 && q.allShardsVote() {
+			maps.Copy(b.changed, b.voucherDue)
+			clear(b.voucherDue)
+		}
 		for _, id := range b.cameToRest() {
 			h := b.open(id)
 			if h.wanted > 0 || h.claimsUnderWay() > 0 {
@@ -78,7 +84,7 @@ func (q *quota) sweep(files *spareFiles) (latest uint32) {
 			if entry := h.setAside(number); !bytes.Equal(entry, h.stored) {
 				h.stored, files.day(number).unstored[id] = entry, entry
 			}
-			q.makeVoucher(h)
+			q.makeVoucher(h, number, nil)
 			h.close()
 		}
 	}

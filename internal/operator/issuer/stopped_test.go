@@ -77,6 +77,40 @@ func TestRestartsBesideAStoppedShardHoldBackNoCredit(t *testing.T) {
 	wantLeft(t, q, ada, 20)
 }
 
+func TestCreditBesideAStoppedShardGetsAVoucher(t *testing.T) {
+	for _, someVote := range []bool{true, false} {
+		l := new(twoShards)
+		q := newQuota(l, 10)
+		q.allShardsVote = func() bool { return !l.stopped.Load() }
+		q.shardVotes = func(_ uint32, value [32]byte) bool { return someVote && value[0]%2 != 0 }
+		const accounts = 20
+		for i := range accounts {
+			must(q.take(t.Context(), someDay, q.tally(someDay.Number, nth(i)), 2))
+		}
+		l.stopped.Store(true)
+		for i := range accounts {
+			q.release(someDay.Number, nth(i), 2, totals{Signed: 2})
+		}
+		files := q.readSpares(t.TempDir())
+		sweep := func() { q.sweep(files); q.sweep(files); q.sweep(files) }
+		if sweep(); !someVote {
+			if early := q.unsent().Vouchers; len(early) > 0 {
+				t.Fatalf("%d vouchers lie on stopped shards", len(early))
+			}
+			l.stopped.Store(false)
+			sweep()
+		}
+		if made := len(q.unsent().Vouchers); made != accounts {
+			t.Fatalf("with some shard voting %v, %d of %d accounts have a voucher", someVote, made, accounts)
+		}
+		for i := range accounts {
+			if got, err := q.takeFor(t.Context(), someDay, nth(i), 10); got != 8 {
+				t.Errorf("a voucher for 8 tokens gave %d: %v", got, err)
+			}
+		}
+	}
+}
+
 // No other shard can know whether the account's only slot has been won.
 func TestKnownIssueAStoppedShardHoldsBackAWholeSmallQuota(t *testing.T) {
 	l := new(twoShards)
