@@ -53,6 +53,6 @@ Pages from npm have other bytes than before, so a chat with a PDF misses its cac
 
 ## What is left
 
-- Damage that leaves valid data cannot be seen: in fax or JBIG2 scans, within a JPEG's blocks or a WebM's packet, and a cut between two frames of a format that states no length.
+- Damage that leaves valid data cannot be seen: in JBIG2 scans and faxes of Group 3, within a JPEG's blocks or a WebM's packet, and a cut between two frames of a format that states no length.
 - WAV and MP3 are not converted, so a server mixes their channels itself.
 - PDFium runs in the Python app's process. One of pdf.js's files, a JPEG 2000 with a false count of components, ends that process, as it did before.

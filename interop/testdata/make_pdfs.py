@@ -162,6 +162,59 @@ def marks():
     keep("unapplied-redaction", marked("Quillfeather", Subtype=Name.Redact))
 
 
+def buttons(value, states, **keys):
+    """Make a field with a button in each half of the spot. States maps each one's name for on to its state."""
+    document = paper(line("Dose:"))
+    parent = document.make_indirect(Dictionary(FT=Name.Btn, T=String("dose"), V=value, **keys))
+    on, off = (document.make_stream(ink, Subtype=Name.Form, BBox=[0, 0, 1, 1]) for ink in (b"0 0 1 1 re f", b""))
+    parent.Kids = document.pages[0].Annots = [
+        document.make_indirect(
+            Dictionary(Subtype=Name.Widget, Parent=parent, Rect=[x, 690, x + 120, 720], AS=Name(state))
+        )
+        for x, state in zip((300, 420), states.values(), strict=False)
+    ]
+    for kid, name in zip(parent.Kids, states, strict=True):
+        kid.AP = Dictionary(N=Dictionary({name: on, "/Off": off}))
+    document.Root.AcroForm = Dictionary(Fields=[parent], NeedAppearances=True)
+    return document
+
+
+def redrawn():
+    keep("button-with-old-value", buttons(Name.Off, {"/Yes": "/Yes"}))
+    keep("button-with-old-state", buttons(Name.Yes, {"/Yes": "/Off"}))
+    keep("radio-with-old-value", buttons(Name.No, {"/Yes": "/Yes", "/No": "/Off"}, Ff=1 << 15))
+    keep("boxes-from-the-right", field(String("8"), form={}, Ff=1 << 24, MaxLen=4, Q=2))
+    keep("boxes-padded", field(String("   8"), form={}, Ff=1 << 24, MaxLen=4))
+
+    with_minus = font("Helvetica", Encoding=Dictionary(Differences=[1, Name.minus]))
+    keep("outlined-with-minus", glyphs("VOID \1", with_minus, "1 g 1 Tr "))
+    shared = paper("/X Do " + line("3 \1", y=600, name="F"), F=with_minus)
+    words = line("Warfarin", 300, size=24, name="F").encode()
+    own = shared.make_stream(words, Subtype=Name.Form, BBox=[0, 0, 595, 842], Resources=Dictionary())
+    shared.pages[0].Resources.XObject = Dictionary(X=own)
+    keep("shared-font", shared)
+
+
+def scans():
+    with pikepdf.open(io.BytesIO(scan("1"))) as document:
+        picture = image_of(document.pages[0])
+        fax = picture.read_raw_bytes()
+        picture.write(fax[:200] + bytes(100) + fax[300:], filter=picture.Filter, decode_parms=picture.DecodeParms)
+        keep("hole-in-fax", document)
+    with pikepdf.open(io.BytesIO(scan("RGB", quality=30))) as document:
+        picture, out = image_of(document.pages[0]), io.BytesIO()
+        plain = picture.read_raw_bytes()
+        Image.open(io.BytesIO(plain)).save(out, "JPEG", quality=30, progressive=True, restart_marker_rows=1)
+        for name, jpeg in {
+            "scan-progressive": out.getvalue(),
+            "cut-progressive-scan": out.getvalue()[:4000],
+            "arithmetic-scan": plain.replace(b"\xff\xc0", b"\xff\xc9", 1),
+        }.items():
+            picture.write(jpeg, filter=Name.DCTDecode)
+            keep(name, document)
+    keep("large-page-with-large-type", paper(line("Scanned with an app", size=50), (3024, 4032)))
+
+
 def whole_files():
     keep("long-page", paper("".join(line("Warfarin 2.5 mg", y=y, size=10) for y in range(20, 4980, 40)), (595, 5000)))
     portfolio, dynamic = paper(line("Open this in a viewer of portfolios.")), paper(line("Please wait..."))
@@ -181,5 +234,5 @@ def whole_files():
         keep("unknown-filter", document)
 
 
-for make in (ordinary, fonts, fields, marks, whole_files):
+for make in (ordinary, fonts, fields, marks, redrawn, scans, whole_files):
     make()

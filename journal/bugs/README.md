@@ -77,6 +77,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [closed-client-buys-tokens](closed-client-buys-tokens.md): A closed client bought tokens
 - [closing-races-cancel](closing-races-cancel.md): Closing a client just after a cancel left the node writing
 - [cold-start-waits-for-third-spender](cold-start-waits-for-third-spender.md): A cold start waits for a third spender
+- [completed-pdfs-change](completed-pdfs-change.md): Completing a PDF changed some fields and fonts
 - [conditional-property-cannot-be-written](conditional-property-cannot-be-written.md): A property under `then`, or one that was only required, could never be written
 - [conditions-double-a-tool](conditions-double-a-tool.md): Each conditional rule doubled a tool
 - [control-tokens-in-text](control-tokens-in-text.md): Users' text was read as the model's control tokens

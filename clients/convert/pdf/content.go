@@ -5,19 +5,29 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 )
 
-// textState is the part of the graphics state that decides which glyphs are drawn.
+// textState is the part of the graphics state that decides which glyphs are drawn. A font counts by its reference.
 type textState struct {
-	font      object
-	invisible bool // as in the layer of recognised words over a scan
+	font *indirect
+	mode int  // of rendering (ISO 32000-1, 9.3.6)
+	pale bool // the colour for filling is nearly white
 }
 
-// A visit is a stream, with the state that it inherits. A font counts by its reference.
+const (
+	filled    = 0
+	thickened = 2 // filled and outlined
+	invisible = 3 // as in the layer of recognised words over a scan
+)
+
+// showsWhenFilled reports whether glyphs still look right if they are only filled.
+func (t textState) showsWhenFilled() bool { return t.mode == filled || t.mode == thickened && !t.pale }
+
+// A visit is a stream, with the state that it inherits.
 type visit struct {
-	stream    *stream
-	font      *indirect
-	invisible bool
+	stream *stream
+	textState
 }
 
 // A scanner follows one drawing. It checks each stream that the drawing uses, and sees that each character can be drawn.
@@ -39,7 +49,12 @@ var (
 
 func (s scanner) scan(drawing []byte) (err error) {
 	var operands array
-	var saved []textState
+	type state struct {
+		textState
+		typeSize
+	}
+	var saved []state
+	size := typeSize{drawing: 1, text: 1}
 	pictures := false
 	for l := (&lexer{rest: drawing}); l.more() && err == nil; {
 		o := l.next()
@@ -52,35 +67,41 @@ func (s scanner) scan(drawing []byte) (err error) {
 		if len(operands) > 0 {
 			last = operands[len(operands)-1]
 		}
+		size.follow(operator, operands)
 		switch operator {
 		case "q":
-			saved = append(saved, s.textState)
+			saved = append(saved, state{s.textState, size})
 		case "Q":
 			if top := len(saved) - 1; top >= 0 {
-				s.textState, saved = saved[top], saved[:top]
+				s.textState, size, saved = saved[top].textState, saved[top].typeSize, saved[:top]
 			}
 		case "Tf":
 			if len(operands) >= 2 {
-				s.font = s.fontNamed(as[name](operands[len(operands)-2]))
+				s.font, _ = s.fontNamed(as[name](operands[len(operands)-2])).(*indirect)
 			}
 		case "Tr":
-			s.invisible = as[float64](last) == 3
+			s.mode = int(as[float64](last)) & 7
+		case "g", "rg", "k", "sc":
+			s.pale = isPale(numbersOf(operands))
 		case "Tj", "TJ", "'", `"`:
 			for _, piece := range listOf(last) {
-				if text := as[string](piece); text != "" && !s.invisible && err == nil {
-					err = s.show(text)
+				if text := as[string](piece); text != "" && s.mode != invisible && err == nil {
+					err = s.show(text, size.points())
 				}
 			}
 		case "Do":
 			err = s.use(s.resource("XObject", last))
-		case "scn", "SCN":
+		case "scn":
+			s.pale = isPale(numbersOf(operands))
+			fallthrough
+		case "SCN":
 			err = s.use(s.resource("Pattern", last))
 		case "sh":
 			err = s.use(s.resource("Shading", last))
 		case "gs":
 			state := as[dict](s.resource("ExtGState", last))
 			if font := as[array](state["Font"]); len(font) > 0 {
-				s.font = font[0]
+				s.font, _ = font[0].(*indirect)
 			}
 			err = s.use(as[dict](state["SMask"])["G"])
 		case "ID":
@@ -96,6 +117,14 @@ func (s scanner) scan(drawing []byte) (err error) {
 		return errDamaged
 	}
 	return err
+}
+
+// isPale takes a grey, RGB or CMYK colour.
+func isPale(colour []float64) bool {
+	if len(colour) == 4 {
+		return slices.Max(colour) < 0.2
+	}
+	return len(colour) > 0 && slices.Min(colour) > 0.8
 }
 
 // resource looks in the page's resources too, as readers do.
@@ -125,7 +154,7 @@ func (s scanner) fontNamed(key name) object {
 		font = dict{"Type": name("Font"), "Subtype": name("Type1"), "BaseFont": standard}
 	}
 	if direct, ok := font.(dict); ok {
-		font = &indirect{direct}
+		font = &indirect{maps.Clone(direct)} // Other drawings may use it too, and each completes its own copy.
 	}
 	if fonts == nil {
 		fonts = dict{}
@@ -150,8 +179,7 @@ func (s scanner) use(o object) error {
 	picture := as[name](content.dict["Subtype"]) == "Image" || content.dict["ShadingType"] != nil
 	key := visit{stream: content}
 	if !picture {
-		key.font, _ = s.font.(*indirect)
-		key.invisible = s.invisible
+		key.textState = s.textState
 	}
 	if _, seen := s.visited[key]; !seen {
 		s.visited[key] = nil // for a form that draws itself
@@ -183,13 +211,19 @@ func (s scanner) enter(content *stream, picture bool) error {
 	return s.scan(data)
 }
 
-// show notes the characters of a string in their font.
-func (s scanner) show(text string) error {
-	s.page.hasText = true
-	ref, _ := s.font.(*indirect)
+// show notes the characters of a string in their font, and their size in points.
+func (s scanner) show(text string, size float64) error {
+	ref := s.font
 	if ref == nil || as[dict](ref) == nil {
+		if strings.Trim(text, " ") == "" {
+			return nil
+		}
 		return errDamaged
 	}
+	if s.depth > 0 || as[name](as[dict](ref)["Subtype"]) == "Type3" { // These have scales of their own.
+		size = 0
+	}
+	s.page.noteType(size)
 	f := s.fonts[ref]
 	if f == nil {
 		f = &font{dict: as[dict](ref)}
@@ -199,6 +233,7 @@ func (s scanner) show(text string) error {
 	if f.err != nil {
 		return f.err
 	}
+	f.outlined = f.outlined || !s.showsWhenFilled()
 	return f.show(text)
 }
 

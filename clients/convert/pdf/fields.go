@@ -1,6 +1,7 @@
 package pdf
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -26,11 +27,10 @@ func (d *document) fieldPicture(widget dict, rect box) (object, error) {
 	words := label{alignment: as[float64](widget.inherited("Q")), turn: int(as[float64](looks["R"]))}.styled(d.form["DA"]).styled(widget.inherited("DA"))
 
 	state, states := as[name](widget["AS"]), as[dict](as[dict](widget["AP"])["N"])
-	if chosen := as[name](value) + name(as[string](value)); kind == "Btn" && (state == "" || stale && (states[chosen] != nil || chosen == "Off")) {
+	chosen, group := as[name](value)+name(as[string](value)), groupOf(widget)
+	// A button's own state outranks its field's value (ISO 32000-1, 12.7.4.2.3). But some fillers set only the value, and leave all buttons off.
+	if kind == "Btn" && states[chosen] != nil && (state == "" || stale) && !slices.ContainsFunc(group, isOn) {
 		state = chosen
-		if states[chosen] == nil && (states != nil || flags&radio != 0) { // The value is that of another button in its group.
-			state = "Off"
-		}
 	}
 	hasText := (kind == "Tx" || kind == "Ch") && value != nil
 	if stored := storedPicture(widget, state); stored != nil && (!stale || !hasText) {
@@ -49,6 +49,12 @@ func (d *document) fieldPicture(widget dict, rect box) (object, error) {
 		words.text, err = d.textOf(looks["CA"])
 	case kind == "Btn" && state != "" && state != "Off" && (states == nil || states[state] != nil):
 		words.text, words.alignment = "✓", 1
+	case kind == "Btn" && state == "" && states == nil && chosen != "Off" && !slices.ContainsFunc(group, isOn):
+		// Nothing says which value ticks this button, so any but the usual one is spelled out.
+		words.alignment = 1
+		if words.text, err = d.textOf(value); len(group) == 1 && flags&radio == 0 && (chosen == "Yes" || chosen == "On") {
+			words.text = "✓"
+		}
 	case hasText:
 		words.text, err = d.valueOf(widget)
 		if kind == "Tx" && flags&password != 0 {
@@ -56,6 +62,8 @@ func (d *document) fieldPicture(widget dict, rect box) (object, error) {
 		}
 		if words.fromTop = flags&multiline != 0; flags&comb != 0 {
 			words.cells = int(as[float64](widget.inherited("MaxLen")))
+		} else {
+			words.text = strings.TrimSpace(words.text)
 		}
 	}
 	drawing := frame(rect, numbersOf(looks["BG"]), numbersOf(looks["BC"]), borderWidth(widget))
@@ -65,7 +73,20 @@ func (d *document) fieldPicture(widget dict, rect box) (object, error) {
 	return newForm(drawing, rect, nil), err
 }
 
-// valueOf returns a field's text. A choice may store a code, for which its options give the words.
+// groupOf returns the widgets of a widget's field.
+func groupOf(widget dict) array {
+	if kids := as[array](as[dict](widget["Parent"])["Kids"]); widget["T"] == nil && len(kids) > 0 {
+		return kids
+	}
+	return array{widget}
+}
+
+func isOn(button object) bool {
+	state := as[name](as[dict](button)["AS"])
+	return state != "" && state != "Off"
+}
+
+// valueOf returns a field's text, with any spaces that pad it. A choice may store a code, for which its options give the words.
 func (d *document) valueOf(widget dict) (string, error) {
 	// Options may share a code, and then I says which are chosen. So those are tried first.
 	options := as[array](widget.inherited("Opt"))
@@ -76,6 +97,10 @@ func (d *document) valueOf(widget dict) (string, error) {
 		}
 	}
 	options = append(chosen, options...)
+	format, err := d.textOf(as[dict](as[dict](widget.inherited("AA"))["F"])["JS"])
+	if err != nil {
+		return "", err
+	}
 	var lines []string
 	for _, value := range listOf(widget.inherited("V")) {
 		for _, option := range options {
@@ -87,9 +112,13 @@ func (d *document) valueOf(widget dict) (string, error) {
 		if number, ok := as[object](value).(float64); ok {
 			value = strconv.FormatFloat(number, 'f', -1, 64)
 		}
-		line, err := d.textOf(value)
+		line, err := d.paddedText(value)
 		if err != nil {
 			return "", err
+		}
+		// Of the usual formats, only this one shows another number than the field stores.
+		if number, err := strconv.ParseFloat(line, 64); err == nil && strings.Contains(format, "AFPercent_Format") {
+			line = strconv.FormatFloat(100*number, 'g', 12, 64) + "%"
 		}
 		lines = append(lines, line)
 	}

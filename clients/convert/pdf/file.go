@@ -4,14 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// read returns the catalog of a file that PDFium has saved. Such a file is not encrypted, and has each object once, in plain sight,
+// read returns the catalog and the numbered objects of a file that PDFium has saved. Such a file is not encrypted, and has each object once, in plain sight,
 // with true lengths. So it can be read from start to end.
-func read(saved []byte) dict {
+func read(saved []byte) (catalog dict, objects map[int]*indirect) {
 	l := &lexer{rest: saved, objects: map[int]*indirect{}}
 	var last [2]object
 	for l.more() {
@@ -20,11 +21,52 @@ func read(saved []byte) dict {
 		case "obj":
 			l.numbered(int(as[float64](last[0]))).value = l.body()
 		case "trailer":
-			return as[dict](as[dict](l.next())["Root"])
+			return as[dict](as[dict](l.next())["Root"]), l.objects
 		}
 		last = [2]object{last[1], o}
 	}
-	return nil
+	return nil, nil
+}
+
+var (
+	tableStart = regexp.MustCompile(`\sxref\s`)
+	tableSize  = regexp.MustCompile(`/Size\s+(\d+)`)
+)
+
+// deletedIn returns the missing objects that the user's file says it does not have, by freeing them or by its size. Any other was lost by damage.
+func deletedIn(original []byte, objects map[int]*indirect) map[object]bool {
+	size, free := 0, map[int]bool{}
+	for _, match := range tableSize.FindAllSubmatch(original, -1) {
+		stated, _ := strconv.Atoi(string(match[1]))
+		size = max(size, stated)
+	}
+	if !bytes.Contains(original, []byte("/XRef")) { // A packed table could use a freed number again.
+		for _, table := range tableStart.Split(string(original), -1)[1:] {
+			noteFree(free, table)
+		}
+	}
+	deleted := map[object]bool{}
+	for number, ref := range objects {
+		deleted[ref] = lost(ref) && (free[number] || size > 0 && number >= size)
+	}
+	return deleted
+}
+
+// noteFree reads a table of objects (ISO 32000-1, 7.5.4). Each of its parts starts with its first number.
+func noteFree(free map[int]bool, table string) {
+	number := 0
+	for line := range strings.FieldsFuncSeq(table, func(r rune) bool { return r == '\r' || r == '\n' }) {
+		words := strings.Fields(line)
+		if len(words) < 2 || strings.HasPrefix(line, "trailer") {
+			return
+		}
+		if len(words) == 2 {
+			number, _ = strconv.Atoi(words[0])
+		} else {
+			free[number] = words[2] == "f"
+			number++
+		}
+	}
 }
 
 // body reads what follows "obj". A null becomes false, so that only a missing object is nil.

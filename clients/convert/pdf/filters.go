@@ -7,9 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/adler32"
-	"image/jpeg"
 	"io"
-	"strings"
 
 	"golang.org/x/image/tiff/lzw"
 
@@ -17,9 +15,8 @@ import (
 )
 
 const (
-	maxStream     = 256 << 20 // unpacked, which is a colour scan of A4 at 900 dpi
-	maxUnpacked   = 4 << 30   // in all of a file's streams
-	maxJPEGPixels = 64 << 20
+	maxStream   = 256 << 20 // unpacked, which is a colour scan of A4 at 900 dpi
+	maxUnpacked = 4 << 30   // in all of a file's streams
 )
 
 var (
@@ -35,7 +32,7 @@ func (d *document) unpack(o object) (data []byte, err error) {
 		return nil, errDamaged
 	}
 	data = s.data
-	for _, filter := range listOf(s.dict["Filter"]) {
+	for i, filter := range listOf(s.dict["Filter"]) {
 		if len(data) == 0 {
 			break
 		}
@@ -60,14 +57,20 @@ func (d *document) unpack(o object) (data []byte, err error) {
 			if !bytes.Contains(data[max(0, len(data)-4096):], []byte{0xff, 0xd9}) { // the marker that ends its code stream
 				err = errDamaged
 			}
-		case "CCITTFaxDecode", "CCF", "JBIG2Decode", "Crypt":
+		case "CCITTFaxDecode", "CCF":
+			if options := listOf(s.dict["DecodeParms"]); i < len(options) {
+				err = checkFax(data, as[dict](options[i]), int64(as[float64](s.dict["Height"])))
+			}
+		case "JBIG2Decode", "Crypt":
 		default:
 			return nil, errFilter
 		}
 		if d.unpacked += int64(len(data)); len(data) > maxStream || d.unpacked > maxUnpacked {
 			return nil, errUnpacked
 		}
-		if err != nil {
+		if errors.Is(err, errFilter) {
+			return nil, err
+		} else if err != nil {
 			return nil, errDamaged
 		}
 	}
@@ -104,18 +107,4 @@ func expandRuns(packed []byte) (data []byte, err error) {
 		data, packed = append(data, bytes.Repeat(packed[1:1+length], times)...), packed[1+length:]
 	}
 	return data, nil
-}
-
-// checkJPEG fails if a picture's coded data is cut or garbled. Go's decoder refuses some forms that PDFium draws, and those pass.
-func checkJPEG(data []byte) error {
-	data = data[max(0, bytes.Index(data, []byte{0xff, 0xd8})):]
-	size, err := jpeg.DecodeConfig(bytes.NewReader(data))
-	if err == nil && int64(size.Width)*int64(size.Height) <= maxJPEGPixels {
-		// Some scanners leave out the last marker. With it, only missing pixels are an error.
-		_, err = jpeg.Decode(io.MultiReader(bytes.NewReader(data), strings.NewReader("\xff\xd9")))
-	}
-	if unsupported := jpeg.UnsupportedError(""); errors.As(err, &unsupported) {
-		return nil
-	}
-	return err
 }

@@ -24,7 +24,9 @@ type font struct {
 	family    string        // its name in lower case, with only letters and digits
 	foreign   map[byte]rune // the codes that PDFium cannot draw, with their characters, or unknown
 	used      [256]bool
-	composite *composite // in place of those two, if its codes have two bytes
+	outlined  bool       // Some of its text is not simply filled, which is all that a font of type 3 can be.
+	redrawn   bool       // A foreign code was used.
+	composite *composite // in place of foreign and used, if its codes have two bytes
 	err       error      // why it cannot be drawn at all
 }
 
@@ -58,7 +60,8 @@ func (f *font) load(d *document) error {
 	glyphs := f.dict
 	isComposite := as[name](f.dict["Subtype"]) == "Type0"
 	if descendants := listOf(f.dict["DescendantFonts"]); isComposite && len(descendants) > 0 {
-		glyphs = as[dict](descendants[0])
+		glyphs = maps.Clone(as[dict](descendants[0])) // Fonts may share one, and each completes its own copy.
+		f.dict["DescendantFonts"] = array{glyphs}
 	}
 	descriptor := as[dict](glyphs["FontDescriptor"])
 	if glyphs == nil || slices.ContainsFunc([]object{glyphs["FontDescriptor"], f.dict["Encoding"], glyphs["CIDToGIDMap"]}, lost) {
@@ -200,10 +203,14 @@ func (f *font) show(text string) error {
 		if f.embedded || f.used[code] {
 			continue
 		}
-		if r, foreign := f.foreign[code]; foreign && (r == unknown || !fallback().has(r)) {
+		r, foreign := f.foreign[code]
+		if foreign && (r == unknown || !fallback().has(r)) {
 			return errFont
 		}
-		f.used[code] = true
+		f.used[code], f.redrawn = true, f.redrawn || foreign && (r != ' ' || code != ' ')
+	}
+	if f.redrawn && f.outlined {
+		return errFont
 	}
 	return nil
 }
@@ -215,7 +222,7 @@ func (f *font) complete(fallbackProgram *indirect) {
 		f.composite.complete(fallbackProgram)
 		return
 	}
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(f.foreign)), func(code byte) bool { return f.used[code] }) {
+	if !f.redrawn {
 		return
 	}
 	glyphs, names, widths := dict{}, array{}, make([]float64, 256)

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"larchmere.example/blindlot/clients/convert/refusal"
 )
@@ -22,6 +23,7 @@ var (
 	commented = append([]name{"Line", "Polygon", "PolyLine", "Stamp", "Caret"}, drawnByPDFium...)
 
 	paragraphEnd = regexp.MustCompile(`(?i)</p\s*>|<br\s*/?>`)
+	raised       = regexp.MustCompile(`(?i)<sup\b[^>]*>|<[^>]*vertical-align:\s*(super|\+|0*\.?0*[1-9])[^>]*>`)
 	tag          = regexp.MustCompile(`<[^>]*>`)
 )
 
@@ -31,6 +33,8 @@ func (d *document) annotations(o object) (drawn array, err error) {
 	a := as[dict](o)
 	kind, rect := as[name](a["Subtype"]), boxOf(a["Rect"])
 	switch {
+	case lost(o) && d.deleted()[o]:
+		return nil, nil
 	case lost(o) || lost(a["AP"]):
 		return nil, errDamaged
 	case a == nil || int(as[float64](a["F"]))&(hidden|noView) != 0 || kind == "Popup":
@@ -110,11 +114,20 @@ func newForm(drawing []byte, bounds box, opacity object) object {
 // contents returns an annotation's words, from its rich text if it has no plain one.
 func (d *document) contents(a dict) (string, error) {
 	text, err := d.textOf(a["Contents"])
-	if text != "" || err != nil {
-		return text, err
+	if text == "" && err == nil {
+		text, err = d.textOf(a["RC"])
+		text = raised.ReplaceAllString(paragraphEnd.ReplaceAllString(text, "\n"), "^") // or else 10 to the 9th would become 109
+		text = strings.TrimSpace(html.UnescapeString(tag.ReplaceAllString(text, "")))
 	}
-	text, err = d.textOf(a["RC"])
-	return strings.TrimSpace(html.UnescapeString(tag.ReplaceAllString(paragraphEnd.ReplaceAllString(text, "\n"), ""))), err
+	var drawable strings.Builder
+	for _, r := range text {
+		if unicode.In(r, unicode.So, unicode.Sk) && !fallback().has(r) { // such as an emoji
+			fmt.Fprintf(&drawable, "[%U]", r)
+		} else {
+			drawable.WriteRune(r)
+		}
+	}
+	return drawable.String(), err
 }
 
 // markPicture draws an annotation that has no stored picture, and returns its bounds. It returns nil if PDFium draws it, or if no reader does.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"sync"
 
 	"larchmere.example/blindlot/clients/convert/refusal"
 )
@@ -24,6 +25,7 @@ type document struct {
 	form      dict
 	fonts     map[*indirect]*font
 	visited   map[visit]error
+	deleted   func() map[object]bool
 	notes     []string
 	unpacked  int64
 	textBytes int
@@ -36,6 +38,7 @@ type page struct {
 	turn      int // 0, 90, 180 or 270 degrees, with the clock
 	resources dict
 	hasText   bool
+	smallest  float64 // of its type, in points
 }
 
 var objectStart = regexp.MustCompile(`\d+\s+\d+\s+obj\b`)
@@ -46,7 +49,7 @@ func Prepare(original, saved []byte) ([]byte, error) {
 	if end := bytes.LastIndex(original, []byte("%%EO")); end < 0 || objectStart.Match(original[end:]) {
 		return nil, refusal.Rejected("the PDF is damaged: it is cut short")
 	}
-	catalog := read(saved)
+	catalog, objects := read(saved)
 	if catalog["Collection"] != nil {
 		return nil, refusal.Rejected("the PDF is a portfolio, whose page is only a cover: send each of the files in it by itself")
 	}
@@ -62,6 +65,7 @@ func Prepare(original, saved []byte) ([]byte, error) {
 	}
 
 	d := &document{form: as[dict](catalog["AcroForm"]), fonts: map[*indirect]*font{}, visited: map[visit]error{}}
+	d.deleted = sync.OnceValue(func() map[object]bool { return deletedIn(original, objects) })
 	var pages []dict
 	for i, source := range sources {
 		pieces, err := d.preparePage(i+1, source)

@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,11 @@ func saved(pageKeys, drawing string, objects ...string) []byte {
 
 func streamOf(keys, data string) string {
 	return fmt.Sprintf("<<%s/Length %d>>stream\r\n%s\r\nendstream", keys, len(data), data)
+}
+
+func pagesOf(file []byte) (pages []dict, whole bool) {
+	catalog, _ := read(file)
+	return appendPages(nil, catalog["Pages"], map[object]bool{})
 }
 
 func packed(text string) string {
@@ -51,6 +57,7 @@ var scanCases = map[string]struct {
 	"a bad font that a form inherits":    {drawing: "/Good 9 Tf /X Do /Bad 9 Tf /X Do", form: streamOf("", "<61> '"), want: errFont},
 	"a bad font after an inline picture": {drawing: "BI /W 1 ID (\xff EI \n/Bad 9 Tf (a) Tj", want: errFont},
 	"a font that the page lacks":         {drawing: "/None 9 Tf (a) Tj", want: errDamaged},
+	"only spaces in that font":           {drawing: "/None 9 Tf ( ) Tj"},
 	"a form that the file lacks":         {drawing: "/X Do", want: errDamaged},
 	"a form that draws itself":           {drawing: "/X Do", form: streamOf("", "/X Do")},
 	"a stream with no checksum":          {drawing: "/X Do", form: streamOf(flateKey, strings.TrimSuffix(packed("q"), "\x00r\x00r"))},
@@ -74,6 +81,18 @@ func TestOnlyWhatAPageDrawsCanRefuseIt(t *testing.T) {
 	}
 }
 
+func TestADeletedMarkIsNoDamage(t *testing.T) {
+	const inUse, freed = "\nxref\n8 2\n0000000090 00000 n \n0000000099 00000 n \ntrailer <</Size 10>>", "\nxref\n9 1\r0000000000 00001 f\r\ntrailer <</Size 10>>"
+	file := saved("/Annots[9 0 R]", "")
+	for tables, want := range map[string]error{
+		inUse: errDamaged, inUse + freed: nil, freed + inUse: errDamaged, freed + "<</Type/XRef>>": errDamaged, "<</Size 9>>": nil, "": errDamaged,
+	} {
+		if _, err := Prepare([]byte(tables+"%%EOF"), file); !errors.Is(err, want) {
+			t.Errorf("%q gave %v", tables, err)
+		}
+	}
+}
+
 func TestALongPageIsCutInTheOrderOfReading(t *testing.T) {
 	for turn, fromTop := range map[int]bool{0: true, 90: false, 180: false, 270: true} {
 		pieces := page{box: box{0, 0, 595, 14400}, turn: turn, hasText: true}.pieces()
@@ -93,6 +112,53 @@ func TestALongPageIsCutInTheOrderOfReading(t *testing.T) {
 	}
 	if scan := (page{box: box{0, 0, 3024, 4032}}); len(scan.pieces()) != 1 {
 		t.Error("a phone's scan was cut")
+	}
+}
+
+func TestALargePageIsCutOnlyIfItsTypeIsSmall(t *testing.T) {
+	for drawing, want := range map[string]int{
+		"/Good 50 Tf (a) Tj": 1, "/Good 1 Tf 50 0 0 50 0 0 Tm (a) Tj": 1, "q .1 0 0 .1 0 0 cm Q /Good 50 Tf (a) Tj": 1,
+		"/Good 50 Tf (a) Tj /Good 9 Tf (a) Tj": 6, ".1 0 0 .1 0 0 cm /Good 50 Tf (a) Tj": 6,
+	} {
+		file := saved(twoFonts+"/MediaBox[0 0 3024 4032]", drawing)
+		out, err := Prepare(file, file)
+		if pages, _ := pagesOf(out); len(pages) != want {
+			t.Errorf("%s gave %d pictures, %v", drawing, len(pages), err)
+		}
+	}
+}
+
+func TestAFieldOrMarkIsDrawnAsTheWordsThatItStandsFor(t *testing.T) {
+	drawn := func(keys string) []byte {
+		file := saved("/Annots[<</Rect[0 0 35 30]/Subtype"+keys+">>]", "")
+		out, err := Prepare(file, file)
+		if err != nil {
+			t.Errorf("%s gave %v", keys, err)
+		}
+		return out
+	}
+	for keys, like := range map[string]string{
+		"/Widget/FT/Btn/V(No)": "/Widget/FT/Tx/Q 1/V(No)",
+		"/Widget/FT/Tx/V(0.025)/AA<</F<</JS(AFPercent_Format(1, 0);)>>>>": "/Widget/FT/Tx/V(2.5%)",
+		"/FreeText/RC(<p>10<sup>9</sup></p>)":                             "/FreeText/Contents(10^9)",
+		"/Text/Contents<feffd83edd14>":                                    "/Text/Contents([U+1F914])",
+	} {
+		if !bytes.Equal(drawn(keys), drawn(like)) {
+			t.Errorf("%s is not drawn as %s", keys, like)
+		}
+	}
+}
+
+func TestANumberInANarrowBoxStaysOnOneLine(t *testing.T) {
+	for _, fromTop := range []bool{false, true} {
+		drawing, err := new(document).set(nil, label{text: "0.1255", size: 12, fromTop: fromTop}, box{0, 0, 35, 30})
+		var baselines []string
+		for _, glyph := range regexp.MustCompile(`q 0\.\d+ .* (\S+) cm`).FindAllSubmatch(drawing, -1) {
+			baselines = append(baselines, string(glyph[1]))
+		}
+		if len(baselines) != 6 || len(slices.Compact(baselines)) != 1 {
+			t.Errorf("its glyphs stand at %q, %v", baselines, err)
+		}
 	}
 }
 
@@ -122,7 +188,7 @@ func FuzzPrepare(f *testing.F) {
 		if refused := new(*refusal.Error); err != nil && !errors.As(err, refused) {
 			t.Errorf("it failed with %v", err)
 		}
-		if pages, whole := appendPages(nil, read(out)["Pages"], map[object]bool{}); err == nil && (!whole || len(pages) == 0) {
+		if pages, whole := pagesOf(out); err == nil && (!whole || len(pages) == 0) {
 			t.Errorf("it became %q", out)
 		}
 	})

@@ -33,13 +33,46 @@ func shownBox(page dict) box {
 	return media
 }
 
+// A typeSize holds the factors of the size at which a drawing sets type.
+type typeSize struct{ font, text, drawing float64 }
+
+func (t typeSize) points() float64 { return t.font * t.text * t.drawing }
+
+func (t *typeSize) follow(operator keyword, operands array) {
+	scale := func() float64 {
+		if m := numbersOf(operands); len(m) == 6 {
+			return min(math.Hypot(m[0], m[1]), math.Hypot(m[2], m[3]))
+		}
+		return 0
+	}
+	switch {
+	case operator == "cm":
+		t.drawing *= scale()
+	case operator == "Tm":
+		t.text = scale()
+	case operator == "BT":
+		t.text = 1
+	case operator == "Tf" && len(operands) > 0:
+		t.font = math.Abs(as[float64](operands[len(operands)-1]))
+	}
+}
+
+func (p *page) noteType(size float64) {
+	if math.IsNaN(size) {
+		size = 0
+	}
+	if !p.hasText || size < p.smallest {
+		p.hasText, p.smallest = true, size
+	}
+}
+
 // pieces cuts a page into overlapping parts, in the order of reading. Each is drawn with 2,000 pixels on its longer side,
-// so a page that is very long, or large with type on it, would be unreadable in one.
+// so a page that is very long, or large with small type on it, would be unreadable in one.
 func (p page) pieces() (pieces []box) {
 	// A scan's size in points often is its size in pixels, so a page without type is cut only for its shape.
 	length := max(1200, 1.5*min(p.box.width(), p.box.height()))
 	if p.hasText {
-		length = min(length, 2000)
+		length = min(length, max(2000, 200*p.smallest)) // so that type is 10 pixels high
 	}
 	xs, ys := spans(p.box.left, p.box.right, length), spans(p.box.bottom, p.box.top, length)
 	if p.turn == 0 || p.turn == 270 {

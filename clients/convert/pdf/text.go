@@ -27,8 +27,14 @@ var (
 	docEncoding = []rune("•†‡…—–ƒ⁄‹›−‰„“”‘’‚™ﬁﬂŁŒŠŸŽıłœšž\ufffd€")
 )
 
-// textOf decodes a text string or a text stream (ISO 32000-1, 7.9.2).
+// textOf is paddedText without the spaces around it.
 func (d *document) textOf(o object) (string, error) {
+	text, err := d.paddedText(o)
+	return strings.TrimSpace(text), err
+}
+
+// paddedText decodes a text string or a text stream (ISO 32000-1, 7.9.2).
+func (d *document) paddedText(o object) (string, error) {
 	text := as[string](o) + string(as[name](o))
 	if as[*stream](o) != nil || lost(o) {
 		data, err := d.unpack(o)
@@ -49,12 +55,12 @@ func (d *document) textOf(o object) (string, error) {
 			return r
 		}, text)
 	}
-	return strings.TrimSpace(norm.NFC.String(strings.Map(func(r rune) rune {
+	return norm.NFC.String(strings.Map(func(r rune) rune {
 		if r != '\n' && r != '\u00ad' && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Variation_Selector) {
 			return -1
 		}
 		return r
-	}, lineBreaks.Replace(text)))), nil
+	}, lineBreaks.Replace(text))), nil
 }
 
 // admit checks that text can be drawn, and counts it.
@@ -75,7 +81,7 @@ type label struct {
 	colour    []float64
 	alignment float64 // 0 is left, 1 the middle and 2 right
 	turn      int     // degrees, against the clock
-	fromTop   bool    // or else it is centred between top and bottom
+	fromTop   bool    // and wrapped, or else it is centred between top and bottom
 	cells     int     // of a field with one box for each character
 }
 
@@ -112,13 +118,22 @@ func (d *document) set(drawing []byte, l label, within box) ([]byte, error) {
 	if err := d.admit(l.text); err != nil {
 		return nil, err
 	}
+	// A number that is broken in two reads as another one.
+	unbroken := strings.Split(l.text, "\n")
+	if l.fromTop {
+		unbroken = strings.Fields(l.text)
+	}
+	widest := 0.0
+	for _, part := range unbroken {
+		widest = max(widest, fallback().width(part))
+	}
 	var lines []string
 	for size = max(size, smallestType); ; size *= 0.9 {
 		if size < smallestType {
 			l.cells, size, lines = 0, smallestType, []string{d.note(l.text)}
 			break
 		}
-		if lines = fallback().wrap(l.text, (width-margin)/size); float64(len(lines))*size*leading <= height+0.01 {
+		if lines = fallback().wrap(l.text, (width-margin)/size); widest*size <= width-margin && float64(len(lines))*size*leading <= height+0.01 {
 			break
 		}
 	}
@@ -132,8 +147,9 @@ func (d *document) set(drawing []byte, l label, within box) ([]byte, error) {
 	const ascent = 0.93
 	y -= ascent * size
 	if characters := []rune(l.text); len(characters) <= l.cells && len(lines) == 1 {
+		first := (l.cells - len(characters)) * int(min(max(l.alignment, 0), 2)) / 2
 		for i, r := range characters {
-			x := width*((float64(i)+0.5)/float64(l.cells)-0.5) - size*fallback().width(string(r))/2
+			x := width*((float64(first+i)+0.5)/float64(l.cells)-0.5) - size*fallback().width(string(r))/2
 			drawing = fallback().draw(drawing, string(r), x, y, size)
 		}
 		lines = nil
