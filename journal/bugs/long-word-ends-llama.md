@@ -7,6 +7,7 @@
 **Cause.** The tokenizer overflows its stack on a long match, before any check of length.
 
 **Fix.** The node rejects over 8,000 characters of one class in a row: in messages, also where they may be joined, in calls, results and tools, also with JSON's escapes undone, and in texts to embed. To break such a run would have changed the user's text unseen.
+A second test ended a node with U+2EBF0 between the rows, which is a letter in llama.cpp's Unicode 15.1 and unassigned in Go's 15.0. An unassigned character now counts in every class.
 
 **Tests.** `model.TestNoLongWordOrDeadEndAbortsLlama` and `TestRunsAreFoundWhereverTheyBecomeThePrompt`.
 

@@ -7,6 +7,7 @@
 **Cause.** The node spelled the counts as they were. xgrammar tries its vocabulary at each place, and nothing stops a compilation.
 
 **Fix.** A grammar for vLLM has a weight, beyond which it is wider and the check of the answer decides. [The ranges of requests](../ranges-of-requests.md) has the times.
+A repeated group was first widened only if it held a space. A second test stalled all answers with `([a-z]+,?)+`, whose copies can share out one word in many ways. Such groups are now widened too, in patterns and in schemas.
 
 **Tests.** `schema.TestVLLMGetsAPatternThatIsExactOnlyWhereThatIsCheap` and `TestNoPatternOrSchemaGivesVLLMAVastGrammar`.
 

@@ -26,14 +26,20 @@ func cannotFit(r *chat.Request, contextTokens int) bool {
 	shown, size := 0, 0
 	for _, m := range r.Messages {
 		words := wordsOf(m)
-		size += len(words) + len(m.ReasoningContent)
+		size += len(words) + len(m.ReasoningContent) + len(m.Name) + len(m.ToolCallID)
 		if m.Role == chat.Assistant { // Some apps send the reasoning back within the text.
 			words = words[max(strings.LastIndex(words, "</think>"), 0):]
 		}
 		shown += utf8.RuneCountInString(words)
 		for _, call := range m.ToolCalls {
 			shown += utf8.RuneCountInString(call.Function.Arguments)
+			size += len(call.ID) + len(call.Function.Name)
 		}
+	}
+	for _, tool := range r.Tools {
+		parameters := jsontext.Value(tool.Function.Parameters).Clone()
+		_ = parameters.Compact() // as the server does. A tool need have none.
+		shown += utf8.RuneCountInString(tool.Function.Description) + utf8.RuneCount(parameters)
 	}
 	return contextTokens > 0 && (shown > contextTokens*charactersPerToken || size > contextTokens*bytesPerToken)
 }
@@ -65,6 +71,8 @@ func classOf(r rune) (c class) {
 		c = digits
 	case unicode.IsSpace(r):
 		c = spaces
+	case unicode.Is(unicode.Cn, r): // The server may know a later version of Unicode, which gives it any class.
+		c = 1<<classes - 1
 	default:
 		c = symbols
 	}

@@ -29,9 +29,14 @@ func TestAChatThatIsFarTooLongNeverReachesTheServer(t *testing.T) {
 		earlier := func(answer string) string {
 			return `{"messages":[{"role":"user","content":"q"},{"role":"assistant",` + answer + `},` + hello + `]}`
 		}
+		withTool := func(fields string) string {
+			return chatOf("q", `"tools":[{"type":"function","function":{"name":"f",`+fields+`}}]`)
+		}
 		for body, fits := range map[string]bool{
 			chatOf(long, `"n":1`): false, afterCallWith(quoted(long), "b"): false, afterCallWith("{}", long): false,
 			earlier(`"content":"a","reasoning":"` + strings.Repeat(long, 7) + `"`): false,
+			withTool(`"description":"` + long + `"`):                               false, withTool(`"parameters":{"title":"` + long + `"}`): false,
+			withTool(`"parameters":{` + strings.Repeat(" ", len(long)) + `}`): true,
 			// A template may leave these out.
 			earlier(`"content":"a","reasoning":"` + long + `"`): true, earlier(`"content":"<think>` + long + `</think>a"`): true,
 		} {
@@ -84,6 +89,8 @@ func TestRunsAreFoundWhereverTheyBecomeThePrompt(t *testing.T) {
 		afterCallWith("{}", `["`+strings.Repeat(`\n`, long)+`"]`):                                                          true,
 		chatOf(strings.Repeat("薬・", long), `"n":1`):                                                                        true,
 		chatOf("q", `"tools":[{"type":"function","function":{"name":"f","description":"`+strings.Repeat("a", long)+`"}}]`): true,
+		chatOf(strings.Repeat(strings.Repeat("ACGT", 1000)+"\U0002EBF0", 3), `"n":1`):                                      true,
+		chatOf(strings.Repeat(strings.Repeat("1", 4000)+"\U00040000", 3), `"n":1`):                                         true,
 		chatOf(strings.Repeat("每日两次，", long), `"n":1`):                                                                     false,
 		chatOf(strings.Repeat(strings.Repeat("ACGT", 15)+`\n`, 1000), `"n":1`):                                             false,
 	} {

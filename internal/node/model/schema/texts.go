@@ -107,11 +107,13 @@ func (g *Grammar) treeOf(pattern string) *syntax.Regexp {
 	return tree
 }
 
-// repeatsWords reports whether a tree repeats a group that has both spaces and a repetition of letters, as (\w+\s?)+ does. Most tokens
-// would span several rules there, and vLLM tries each such token at each step. That takes up to 300 ms, while all its answers wait.
+// repeatsWords reports whether a tree repeats a group of repeated letters whose copies one token can span, as (\w+\s?)+ and (\w+,?)+ do.
+// vLLM tries each such token at each step. That takes 300 ms or more, while all its answers wait.
 func repeatsWords(re *syntax.Regexp) bool {
-	if isRepetition(re) {
-		return hasAnyOf(re, ' ', ' ') && repeatsLetters(re.Sub[0])
+	if isRepetition(re) && repeatsLetters(re.Sub[0]) {
+		if _, most := countsOf(re); hasAnyOf(re, ' ', ' ') || most != 1 && hasLetterAt(re, false) && hasLetterAt(re, true) {
+			return true
+		}
 	}
 	return slices.ContainsFunc(re.Sub, repeatsWords)
 }

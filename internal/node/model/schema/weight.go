@@ -68,7 +68,8 @@ func lightened(re *syntax.Regexp, room *int) *syntax.Regexp {
 		*room -= weightOf(re)
 		return re
 	// Most tokens would span two copies of such a group, and vLLM tries each of those at each step, while all its answers wait.
-	case repeatedClass(re) != nil, isRepetition(re) && most != 1 && hasAnyOf(re, ' ', ' ') && hasLetterAt(re, false) && hasLetterAt(re, true):
+	case repeatedClass(re) != nil,
+		isRepetition(re) && most != 1 && (hasAnyOf(re, ' ', ' ') || variesInLength(re.Sub[0])) && hasLetterAt(re, false) && hasLetterAt(re, true):
 		anyNumber.Sub = []*syntax.Regexp{classOf(re)}
 		return anyNumber
 	}
@@ -78,6 +79,14 @@ func lightened(re *syntax.Regexp, room *int) *syntax.Regexp {
 		out.Sub = append(out.Sub, lightened(sub, room))
 	}
 	return &out
+}
+
+// variesInLength reports whether a tree has a choice or an open count. Copies of it can then share out one word in many ways, and vLLM follows each.
+func variesInLength(re *syntax.Regexp) bool {
+	if least, most := countsOf(re); isRepetition(re) && least != most {
+		return true
+	}
+	return re.Op == syntax.OpAlternate || slices.ContainsFunc(re.Sub, variesInLength)
 }
 
 // hasLetterAt reports whether a match can start, or end, in a class of many letters.

@@ -28,6 +28,8 @@ func TestVLLMGetsAPatternThatIsExactOnlyWhereThatIsCheap(t *testing.T) {
 		{`([a-z]+ ){1,2}`, "a b ", "a b c ", true},
 		{`[\p{L} ]{1,200}\.`, "é b.", strings.Repeat("a", 201) + ".", false},
 		{`(\w+\s?){1,2}`, "a b", "a b c", false},
+		{`([a-z]+,?){1,2}`, "a,b", "a,b,c", false},
+		{`([a-z]\d[a-z]){1,2}`, "a1b", "a1ba1ba1b", true},
 		{`(.|ab){0,3}`, "", "wxyz", false},
 		{numbered("[a-z %c]{1,100}", 4), "a,b,c,d", "a,b,c," + strings.Repeat("d", 101), false},
 	} {
@@ -40,6 +42,17 @@ func TestVLLMGetsAPatternThatIsExactOnlyWhereThatIsCheap(t *testing.T) {
 		piece, err := g.Expression(e)
 		if m := machineOf(t, g.Root(piece)); err != nil || !m.matches(c.match) || m.matches(c.tooLong) == c.exact {
 			t.Errorf("%s takes %q: %t, and too much: %t, %v", c.pattern, c.match, m.matches(c.match), m.matches(c.tooLong), err)
+		}
+	}
+}
+
+func TestAPatternInASchemaIsWidenedIfOneTokenCanSpanItsGroups(t *testing.T) {
+	for pattern, exact := range map[string]bool{`^([a-z]+,?)+$`: false, `^(1([a-z]+,?)+)?$`: false, `^([a-z]+,)+$`: true, `^([a-z]+,?)?$`: true} {
+		g := NewGrammar()
+		g.LeavesLengths = true
+		root := g.Root(g.Value(chat.Schema(`{"type":"string","pattern":"` + pattern + `"}`)))
+		if machineOf(t, root).matches(`",,"`) == exact {
+			t.Errorf("%s is exact: %t", pattern, !exact)
 		}
 	}
 }
