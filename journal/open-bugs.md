@@ -18,6 +18,7 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | Every gateway loses its disk | `keystories.NothingIsAnsweredAfterEveryGatewayLosesItsDisk` | [Traced](bugs/lost-gateway-key-breaks-open-answers.md) |
 | Small quotas beside a stopped shard | `issuer.AStoppedShardHoldsBackAWholeSmallQuota` | [Two designs, neither built](vouchers.md) |
 | A break revives a silent issuer's voucher | `issuer.ABreakRevivesAVoucherThatAPeerHadWon` | [Why it is left](bugs/break-revived-spent-vouchers.md) |
+| Going back to v0.7 loses the day's vouchers | `issuer.GoingBackToV07LosesTheDaysVouchers` | [Why it is left](vouchers.md#what-it-costs) |
 | A crash and a stop within one join | `sim.ACrashAndAStopWithinOneJoinBreakAShardOfThree` | [The rest of a fix](seals-across-lives.md) |
 | A full list of bars | Script `stolen-issuer-fills-bars-for-good` | It needs orders that the operator signs. A bound on peers' lists would also keep the operator's orders from spreading |
 | A second kill loses a batch | Script `second-kill-voids-open-order` | [The rest of a fix](bugs/stop-throws-away-a-batch.md) |

@@ -143,6 +143,18 @@ func TestKnownIssueABreakRevivesAVoucherThatAPeerHadWon(t *testing.T) {
 	known.Issue(t, had > 2*slotSize, "with a quota of %d and one break, the account got %d tokens", slotSize, had)
 }
 
+func TestKnownIssueGoingBackToV07LosesTheDaysVouchers(t *testing.T) {
+	l, dir := new(memoryLedger), t.TempDir()
+	last, next := newQuota(l, 10), newQuota(l, 10)
+	last.allShardsVote = func() bool { return true }
+	must(last.takeFor(t.Context(), someDay, ada, 2))
+	must(0, last.bequeath(dir))
+	next.inherit(dir)
+	next.inherited.Books[someDay.Number].Vouchers = nil // v0.7 does not read that field
+	got, _ := next.takeFor(t.Context(), someDay, ada, 8)
+	known.Issue(t, got < 8, "the account got %d of its other 8 tokens", got)
+}
+
 func TestOnlyABreakOfOneOfItsShardsRaisesADaysMemory(t *testing.T) {
 	m := &manifest.Manifest{Ledger: []manifest.LedgerEpoch{{Kind: manifest.Quota, Number: someDay.Number, Shards: []uint16{0, 1}}}}
 	record := lives.Record{Required: true}
