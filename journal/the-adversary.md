@@ -26,3 +26,5 @@ With three seeds for each sort of call, before the phone's rules were put in one
 ## What it cannot see
 
 A change of shift, which has a test of its own, and a history that first leaves after the revocation. With the race detector the three tests take four minutes of CPU.
+
+In the first full run, on a machine with a load of over 300, `TestADateBeforeTheRelaysCertificateIsAWrongClock` did not see its gateway dial within a minute. It runs on the real clock, and shared its process with hundreds of stories that compute. That is a guess at the cause, with no trace. The package's six tests on the real clock now run before the parallel ones, with the same limits.

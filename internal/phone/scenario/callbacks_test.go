@@ -130,7 +130,6 @@ func TestNoOutageIsReportedAsABadAccount(t *testing.T) {
 }
 
 func TestADateBeforeTheRelaysCertificateIsAWrongClock(t *testing.T) {
-	t.Parallel()
 	f := fabrictest.New(t, 4)
 	server := f.Listen()
 	defer server.Close()

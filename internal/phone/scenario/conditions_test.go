@@ -125,7 +125,6 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 func TestChangeOfNetwork(t *testing.T) {
-	t.Parallel()
 	var n network
 	f := fabrictest.New(t, 4)
 	server := f.Listen()
@@ -215,7 +214,6 @@ func TestFullStorageOrAKillGivesNoFreeDrawAndReusesNoToken(t *testing.T) {
 }
 
 func TestTwoClientsShareOneFolder(t *testing.T) {
-	t.Parallel()
 	f, dir := fabrictest.New(t, 4), t.TempDir()
 	var wg sync.WaitGroup
 	for i := range 2 {

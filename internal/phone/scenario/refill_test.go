@@ -13,7 +13,6 @@ import (
 )
 
 func TestOnlyADeviceThatRefillsOftenKeepsItsIssuersConnection(t *testing.T) {
-	t.Parallel()
 	f := fabrictest.New(t, 4)
 	server := f.Listen()
 	t.Cleanup(server.Close)

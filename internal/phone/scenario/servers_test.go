@@ -86,7 +86,6 @@ func TestRelaysWithWholeURLsAndViewsFromElsewhere(t *testing.T) {
 
 // An app that must change how the client dials starts from the Config's transport, which trusts the fleet's TLS roots.
 func TestAnAppsOwnDialerCarriesItsQuestions(t *testing.T) {
-	t.Parallel()
 	f := fabrictest.New(t, 4)
 	t.Cleanup(f.Listen().Close)
 	cfg, err := blindlot.ParseConfig(f.Config())
@@ -131,7 +130,6 @@ func TestKnownIssueAWrappedCloneOfTheTransportMissesANewAuthority(t *testing.T) 
 }
 
 func followsAuthorities(t *testing.T, give func(*http.Transport) http.RoundTripper) bool {
-	t.Parallel()
 	f := fabrictest.New(t, 4)
 	t.Cleanup(f.Listen().Close)
 	cfg, err := blindlot.ParseConfig(f.Config())
