@@ -31,7 +31,7 @@ import (
 
 var (
 	vllmFolder  = flag.String("vllm", "", "the absolute path of the folder that make vllm installs")
-	vllmParsers = flag.String("vllm-parsers", "--reasoning-parser qwen3 --enable-auto-tool-choice --tool-call-parser hermes", "vLLM's options for parsers")
+	vllmParsers = flag.String("vllm-parsers", "--enable-auto-tool-choice --tool-call-parser hermes", "vLLM's options for parsers")
 )
 
 // TestRealVLLM has one server for all its parts, since that takes about a minute to start.
@@ -106,8 +106,13 @@ func (c vllmCase) check(t *testing.T, fabric, direct http.RoundTripper) {
 	}
 	theirs := outcomeOf(t, direct, c.Request, c.DirectWith)
 	t.Logf("directly %q", theirs.text)
-	// vLLM passes on the white space that the template writes after reasoning and around calls.
-	same := slices.Equal(strings.Fields(strings.ReplaceAll(got.text, "</think>", "</think> ")), strings.Fields(strings.ReplaceAll(theirs.text, "</think>", "</think> ")))
+	// vLLM passes on the marks of reasoning as text, and the white space that the template writes around them and around calls.
+	if strings.HasPrefix(theirs.text, "<think>") && !strings.Contains(theirs.text, "</think>") { // It ended while it reasoned.
+		end := strings.LastIndex(theirs.text, " [")
+		theirs.text = theirs.text[:end] + "</think>" + theirs.text[end:]
+	}
+	apart := strings.NewReplacer("<think>", " <think> ", "</think>", " </think> ")
+	same := slices.Equal(strings.Fields(apart.Replace(got.text)), strings.Fields(apart.Replace(theirs.text)))
 	if same != (c.Direct == "same") || same && (got.prompt != theirs.prompt || !slices.Equal(got.tokens, theirs.tokens)) {
 		t.Errorf("got %+v through the fabric and %+v directly, want the outcome %q", got, theirs, c.Direct)
 	}
@@ -193,7 +198,7 @@ func reusesOnlyItsOwn(t *testing.T, f *fleet, direct http.RoundTripper) {
 	const block = 128 // vLLM reuses only whole ones
 	for turn, question := range []string{"What is the capital of France?", "Count to 12."} {
 		theirs := reference.ask(t, question)
-		want := strings.TrimPrefix(theirs.text, "\n\n")
+		_, want, _ := strings.Cut(theirs.text, "</think>\n\n")
 		reference.messages[len(reference.messages)-1].Content.Text = want
 		for i, c := range chats {
 			got := c.ask(t, question)

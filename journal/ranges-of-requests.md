@@ -49,5 +49,5 @@ A cancel still stops no compilation, so a user can cost a server some seconds of
 
 ## Parsers
 
-Where the node can part reasoning itself, any parser of vLLM's can only do harm. To refuse them all would have stopped every release that follows the last manual. To have the platform leave the option out would have served reasoning as the answer under an older node.
-So the node refuses a parser that fails a sample, and the manual says to give none.
+Where the node can part reasoning itself, any parser of vLLM's can only do harm. To have the platform leave the option out would have served reasoning as the answer under an older node.
+We first refused only a parser that failed a sample, so that releases which follow the last manual would still start. But `qwen3` changes an answer only in a merged event, which no sample shows. So the node refuses them all there, and the upgrade has a step for it.

@@ -218,7 +218,7 @@ func TestTheDeathOfVLLMsEngineIsACrash(t *testing.T) {
 			}
 		}
 		config := vLLMWith(t, oddTokenizer)
-		config.Args = append(config.Args, "--reasoning-parser=qwen3")
+		config.Args, v.afterThought = append(config.Args, "--reasoning-parser=any"), severalMarks
 		e, err := connect(t.Context(), config, 0, s.dial)
 		if err != nil {
 			t.Fatal(err)

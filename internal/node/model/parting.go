@@ -18,7 +18,7 @@ import (
 var (
 	errUnparted = errors.New("neither llama.cpp nor the node can part the reasoning from the answer under this chat template, so apps would get both as the answer: use another model or server")
 	errNoParser = errors.New(`the node cannot part the reasoning from the answer under this chat template: add the model's --reasoning-parser to "model.args"`)
-	errAlters   = errors.New(`vLLM's parser drops the mark that ends reasoning where an answer quotes it: remove --reasoning-parser from "model.args", since the node can part this model's reasoning itself`)
+	errAlters   = errors.New(`vLLM's parsers can drop the mark that ends reasoning where an answer quotes it: remove --reasoning-parser from "model.args", since the node can part this model's reasoning itself`)
 )
 
 const reasoningOn = `,"chat_template_kwargs":{"enable_thinking":true,"thinking":true}`
@@ -76,12 +76,10 @@ func (d *llamaDialect) checkParting(ctx context.Context, s *server, config *laun
 // opensReasoning matches the end of a prompt that has opened the model's reasoning.
 var opensReasoning = regexp.MustCompile(`(?i)[<\[][|｜]?(think|thought|reason)\w*[|｜]?[>\]]\s*$`)
 
-// checkParting looks at the marks of the template, which are nil if that shows no reasoning, and tries the release's parser if it has one.
+// checkParting looks at the marks of the template, which are nil if that shows no reasoning, and asks for a parser if the node cannot part it.
 func (d *vLLMDialect) checkParting(ctx context.Context, s *server, config *launch.Model, marks *thoughtMarks) error {
-	switch hasParser := config.Option("--reasoning-parser") != ""; {
-	case hasParser && d.reasonsOnce:
-		return tryQuotedMark(ctx, s, strings.TrimSpace(marks.after))
-	case hasParser || d.thoughts != nil:
+	switch {
+	case config.Option("--reasoning-parser") != "" || d.thoughts != nil:
 		return nil
 	case marks != nil:
 		return errNoParser
@@ -96,29 +94,6 @@ func (d *vLLMDialect) checkParting(ctx context.Context, s *server, config *launc
 	return err
 }
 
-// tryQuotedMark has the model end its reasoning, and write an answer that quotes the closing mark by that mark's own tokens.
-func tryQuotedMark(ctx context.Context, s *server, closer string) error {
-	r, err := trialChat("", reasoningOn)
-	if err != nil {
-		return err
-	}
-	// The model then ends its reasoning at once, after which the grammar binds it.
-	if err := favour(ctx, s, &r, closer); err != nil {
-		return err
-	}
-	const before, after = "1, 2, 3, 4, 5, 6, 7, 8, 9, and then (", ") ends it."
-	// Other parsers drop it only if vLLM has merged both marks into one event, which a slow moment must not decide.
-	for range 3 {
-		switch said, err := writeSample(ctx, s, r, before+closer+after, nil); {
-		case err != nil && !declined(err):
-			return err
-		case !strings.Contains(said, before+after):
-			return nil
-		}
-	}
-	return errAlters
-}
-
 // trialChat returns a greeting, with any further message and fields.
 func trialChat(message, fields string) (r chat.Request, err error) {
 	err = chat.Decode(fmt.Appendf(nil, `{"stream":true,"temperature":0,"max_tokens":512,"messages":[%s%s]%s}`, hello, message, fields), &r)
@@ -130,9 +105,9 @@ func writeSample(ctx context.Context, s *server, r chat.Request, sample string, 
 	var said strings.Builder
 	r.Grammar = schema.NewGrammar().Root(schema.Literal(sample))
 	err := s.complete(ctx, r, func(event *chat.Completion) error {
-		err := thoughts.rewrite(event)
+		thoughts.rewrite(event)
 		said.WriteString(output(event).Text())
-		return err
+		return nil
 	})
 	return said.String(), err
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"larchmere.example/blindlot/internal/testkit/known"
 	"larchmere.example/blindlot/internal/testkit/tinymodel"
 	"larchmere.example/blindlot/internal/wire/chat"
 	"larchmere.example/blindlot/internal/wire/launch"
@@ -28,15 +27,15 @@ func TestReasoningThatAnEffortTurnsOnIsPartedFromTheAnswer(t *testing.T) {
 }
 
 func TestANodeStartsOnVLLMOnlyIfReasoningIsPartedAndTheAnswerKept(t *testing.T) {
-	const parser, channels = "--reasoning-parser=any", "<|end|><|assistant|><|final|>"
+	const parser = "--reasoning-parser=any"
 	for name, c := range map[string]struct {
 		server vLLMStandIn
 		args   []string
 		want   error
 	}{
-		"a parser that drops a quoted mark": {vLLMStandIn{dropsMarks: true}, []string{parser}, errAlters},
-		"several marks, and no parser":      {vLLMStandIn{afterThought: channels}, nil, errNoParser},
-		"several marks, and a parser":       {vLLMStandIn{afterThought: channels}, []string{parser}, nil},
+		"one mark, and a parser":       {vLLMStandIn{}, []string{parser}, errAlters},
+		"several marks, and no parser": {vLLMStandIn{afterThought: severalMarks}, nil, errNoParser},
+		"several marks, and a parser":  {vLLMStandIn{afterThought: severalMarks}, []string{parser}, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			if _, err := c.server.connect(t, c.args...); !errors.Is(err, c.want) {
@@ -65,15 +64,16 @@ func TestANodeDoesNotStartOnLlamaIfReasoningWouldPassForTheAnswer(t *testing.T) 
 	}
 }
 
-// A parser such as qwen3 passes the node's sample, and does this when one event holds both the end of the reasoning and a quoted mark.
-func TestKnownIssueAParserDropsAQuotedMarkFromAMergedEvent(t *testing.T) {
-	tokens := []writtenToken{{"Hm", "Hm", ""}, {"</think>", "", ""}, {"Write ", "", "Write "}, {"</think>", "", ""}, {".", "", "."}}
-	known.Simulate(t, func(t *testing.T) {
-		e, err := (&vLLMStandIn{events: mergedEvents(tokens, func() int { return len(tokens) })}).connect(t, "--reasoning-parser=qwen3")
+// vLLM's qwen3 would drop the second mark, since one event holds both.
+func TestAQuotedMarkStaysInAMergedEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, err := (&vLLMStandIn{events: word(`<think>\nHm\n</think>\n\nWrite </think> or <think>.`) + ended("stop")}).connect(t)
 		if err != nil {
 			t.Fatal(err)
 		}
 		a, err := put(t, e, chat.Path, chatOf("q", `"n":1`))
-		known.Issue(t, err == nil && strings.Contains(a.String(), `"content":"Write ."`), "got %.200s, %v", a, err)
+		if err != nil || !strings.Contains(a.String(), `"content":"Write </think> or <think>.","reasoning_content":"Hm"`) {
+			t.Errorf("got %s, %v", a, err)
+		}
 	})
 }

@@ -29,7 +29,7 @@ type readingVLLM struct {
 func withReadingVLLM(t *testing.T, test func(*testing.T, *readingVLLM)) {
 	synctest.Test(t, func(t *testing.T) {
 		v, s, config := new(readingVLLM), newStandIn(t), vLLMWith(t, oddTokenizer)
-		config.Args = append(config.Args, "--reasoning-parser=qwen3")
+		config.Args, v.afterThought = append(config.Args, "--reasoning-parser=any"), severalMarks
 		os.WriteFile(filepath.Join(config.Args[1], "config.json"), []byte(`{}`), 0o600)
 		s.owner, s.answer = "vllm", func(w http.ResponseWriter, r *http.Request, body string) {
 			switch {

@@ -4,11 +4,7 @@ import (
 	"strings"
 
 	"larchmere.example/blindlot/internal/wire/chat"
-	"larchmere.example/blindlot/internal/wire/problem"
 )
-
-// Some of vLLM's parsers take whatever follows a quoted <think> for reasoning, which leaves a hole in the answer or in a call's text.
-var errLateThought = problem.New(problem.Rejected, "the model server took a part of the answer for reasoning, as it does if the model quotes the mark that opens reasoning")
 
 // areSimple reports whether nothing but one mark and white space stands between reasoning and answer.
 // Other models put marks around an answer too, which only the server knows.
@@ -26,8 +22,6 @@ type thoughtReader struct {
 	padding string
 	// gap is the padding after reasoning that the server has parted itself.
 	gap string
-	// once says that the server's reasoning can only come before the answer, and spoke that the answer has begun.
-	once, spoke bool
 }
 
 type thoughtStage int
@@ -51,21 +45,16 @@ func (m *thoughtMarks) reader(prompt string) *thoughtReader {
 }
 
 // afterServersThought returns a reader that leaves out the gap between the server's reasoning and its answer.
-// If the model reasons only once, the reader also fails on any reasoning after that.
-func afterServersThought(gap string, once bool) *thoughtReader {
-	return &thoughtReader{stage: afterThought, gap: gap, once: once}
+func afterServersThought(gap string) *thoughtReader {
+	return &thoughtReader{stage: afterThought, gap: gap}
 }
 
 // rewrite moves the reasoning out of an event's text. A nil reader leaves the event as it is.
-func (t *thoughtReader) rewrite(event *chat.Completion) error {
+func (t *thoughtReader) rewrite(event *chat.Completion) {
 	if t == nil || len(event.Choices) == 0 {
-		return nil
+		return
 	}
 	said, last := output(event), finishReason(event) != ""
-	if t.once && t.spoke && said.Thought() != "" {
-		return errLateThought
-	}
-	t.spoke = t.spoke || answers(said)
 	t.unread, said.Content = t.unread+said.Text(), nil
 	if t.gap != "" && said.Thought() != "" {
 		t.padding = t.gap
@@ -80,7 +69,6 @@ func (t *thoughtReader) rewrite(event *chat.Completion) error {
 		said.Content, t.unread = new(t.unread), ""
 	}
 	event.Choices[0].Delta, event.Choices[0].Message = &said, nil
-	return nil
 }
 
 func (t *thoughtReader) readOpening(last bool) {

@@ -83,13 +83,18 @@ func (m *thoughtMarks) promptEnd(ctx context.Context, s *server, r *chat.Request
 	return render(ctx, s, words.Encode())
 }
 
-// grammar matches the reasoning that may follow a prompt.
-func (m *thoughtMarks) grammar(g *schema.Grammar, prompt string) string {
+// grammar matches the reasoning that may follow a prompt. With wholeGap, all of the template's white space must follow it,
+// so that the reader takes none of the answer's own for that.
+func (m *thoughtMarks) grammar(g *schema.Grammar, prompt string, wholeGap bool) string {
 	closing := strings.TrimRight(m.after, " \n")
 	closer := cmp.Or(leadingMark(closing), closing)
 	then := []string{schema.Literal(closing[len(closer):])}
 	for _, space := range m.after[len(closing):] { // any other white space would become part of the answer
-		then = append(then, schema.Literal(string(space))+"?")
+		piece := schema.Literal(string(space))
+		if !wholeGap {
+			piece += "?"
+		}
+		then = append(then, piece)
 	}
 	thought := g.Through(strings.TrimSpace(closer), g.Either(schema.Row(then...)), false)
 	switch opening, may := m.opening(prompt); {

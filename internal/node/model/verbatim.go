@@ -150,5 +150,6 @@ func (v verbatimEvents) parse(data []byte) (*chat.Completion, error) {
 		choice.FinishReason, event.Usage = new("length"), usageSoFar(data)
 	}
 	event.Choices, event.PromptProgress, event.Error = chat.List[chat.Choice]{choice}, in.Progress, in.Error
-	return &event, v.padding.rewrite(&event)
+	v.padding.rewrite(&event)
+	return &event, nil
 }

@@ -14,7 +14,7 @@ import (
 
 // vLLM's own grammars forbid values that a schema allows, and its caches of them are shared by all chats. It also looks for stop strings
 // in the reasoning. So, as with llama.cpp, the node makes the grammar, reads the calls and applies the stops. Only parting the reasoning
-// is left to vLLM, if the release gives it a parser for that. It then holds back the grammar until the reasoning has ended.
+// is left to vLLM, where the node cannot do that. Its parser then holds back the grammar until the reasoning has ended.
 
 // A vLLMDialect rewrites requests for vLLM. Package e2e compares its answers with those of the real server.
 type vLLMDialect struct {
@@ -23,8 +23,6 @@ type vLLMDialect struct {
 	calls    *callForm
 	// gap is the white space that the template writes between reasoning and answer, which the server's parser leaves in the answer.
 	gap string
-	// reasonsOnce says that the template has reasoning only before the answer, and that the server parts it.
-	reasonsOnce bool
 	// hasControlMarks says that those forms hold control tokens, which the server forbids and hides unless it is asked not to.
 	hasControlMarks bool
 	// continues says that the server can go on from a last message of the assistant's.
@@ -44,8 +42,11 @@ func (d *vLLMDialect) learnForms(ctx context.Context, s *server, config *launch.
 	switch {
 	case marks == nil:
 		d.gap = "\n\n" // as is usual among templates that show no earlier reasoning
+	case t.serverReasons && marks.areSimple():
+		// No sample can clear a parser: qwen3 drops a quoted mark only if vLLM has merged it into one event with the real one.
+		return errAlters
 	case t.serverReasons:
-		d.gap, d.reasonsOnce = trailingSpace(marks.after), marks.areSimple()
+		d.gap = trailingSpace(marks.after)
 	case marks.areSimple():
 		d.thoughts = marks
 	}
@@ -105,7 +106,7 @@ func (d *vLLMDialect) prefill(r *chat.Request, _ *terms) error {
 // bind gives a request its grammar, if it has one, once its messages are as the server will get them.
 // It returns the context in which to ask the server, and the reader of the answer's reasoning.
 func (d *vLLMDialect) bind(ctx context.Context, s *server, r *chat.Request, t *terms) (context.Context, *thoughtReader, error) {
-	b, thoughts := cmp.Or(t.binding, new(binding)), afterServersThought(d.gap, d.reasonsOnce)
+	b, thoughts := cmp.Or(t.binding, new(binding)), afterServersThought(d.gap)
 	reasoning := schema.Row()
 	if t.expression != nil { // whose grammar leaves no room for the gap, so any white space is the answer's own
 		thoughts = nil
@@ -116,7 +117,7 @@ func (d *vLLMDialect) bind(ctx context.Context, s *server, r *chat.Request, t *t
 			return nil, nil, err
 		}
 		if thoughts = d.thoughts.reader(prompt); b.answer != "" {
-			reasoning = d.thoughts.grammar(b.grammar, prompt)
+			reasoning = d.thoughts.grammar(b.grammar, prompt, t.expression != nil)
 		}
 	}
 	if d.thoughts != nil || b.form != nil {

@@ -25,8 +25,8 @@ type vLLMStandIn struct {
 	callForm string
 	// dropsCalls is the way of a parser that takes calls out of the text. alwaysReasons is that of a parser which knows no switch for reasoning.
 	dropsCalls, alwaysReasons bool
-	// dropsMarks is that of a parser which takes </think> out of an answer. offByDefault says that the model reasons only under an effort.
-	dropsMarks, offByDefault bool
+	// offByDefault says that the model reasons only under an effort.
+	offByDefault bool
 	// afterThought, if set, is what the template writes in place of </think>.
 	afterThought string
 	// events are its answer to the question "q", and asked is that question's latest request.
@@ -104,17 +104,18 @@ func (v *vLLMStandIn) serve(w http.ResponseWriter, r *http.Request, body string)
 		io.WriteString(w, token(`{"reasoning":"Hm"}`)+ended("stop")+done)
 	default:
 		text, _ := strconv.Unquote(sample[1])
-		if v.dropsMarks {
-			text = strings.ReplaceAll(text, "</think>", "")
-		}
 		io.WriteString(w, token(`{"content":`+quoted(text)+`}`)+ended("stop")+done)
 	}
 }
 
+// severalMarks end reasoning in a way that the node leaves to vLLM's parser.
+const severalMarks = "<|end|><|assistant|><|final|>\n\n"
+
 // withVLLM runs a test on a simulated clock, with a release that has vLLM part the reasoning.
 func withVLLM(t *testing.T, v *vLLMStandIn, test func(*testing.T, *Engine)) {
+	v.afterThought = severalMarks
 	synctest.Test(t, func(t *testing.T) {
-		e, err := v.connect(t, "--reasoning-parser=qwen3")
+		e, err := v.connect(t, "--reasoning-parser=any")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -228,20 +229,4 @@ func TestANodeDoesNotStartOnAVLLMWhoseParserWouldDropCalls(t *testing.T) {
 			t.Error(err)
 		}
 	})
-}
-
-// vLLM's parsers for GLM and DeepSeek V4 do this to an answer that quotes <think>.
-func TestAnAnswerFailsIfVLLMTakesAPartOfItForReasoning(t *testing.T) {
-	thought := token(`{"reasoning":"Well."}`)
-	for events, want := range map[string]error{
-		thought + word("It writes ") + token(`{"reasoning":" first."}`):                                               errLateThought,
-		thought + word(`<tool_call>{\"name\": \"f\", \"arguments\": {\"a\": \"`) + thought + word(`\"}}</tool_call>`): errLateThought,
-		word(`\n`) + thought + token(`{"reasoning":"So.","content":"Yes"}`) + word("."):                               nil,
-	} {
-		withVLLM(t, &vLLMStandIn{events: events + ended("stop")}, func(t *testing.T, e *Engine) {
-			if a, err := put(t, e, chat.Path, chatOf("q", `"tools":[{"type":"function","function":{"name":"f"}}]`)); !errors.Is(err, want) {
-				t.Errorf("got %s, %v", a, err)
-			}
-		})
-	}
 }
