@@ -37,6 +37,7 @@ var (
 const (
 	damagedPage  = "page 1 of the PDF is damaged"
 	missingFont  = "page 1 of the PDF has characters in a font that the file does not embed"
+	unclearBox   = "page 1 of the PDF has a box that may or may not be ticked"
 	damagedSound = "damaged"
 )
 
@@ -72,10 +73,28 @@ var fileCases = map[string]fileCase{
 	"field-in-chinese.pdf":   {refusal: "page 1 of the PDF has a field, typed mark or note with characters that cannot be drawn"},
 
 	"button-with-old-value.pdf": {black: firstGlyph},
-	"button-with-old-state.pdf": {black: firstGlyph},
+	"button-with-old-state.pdf": {refusal: unclearBox},
 	"radio-with-old-value.pdf":  {black: firstGlyph, blank: farEnd},
 	"boxes-from-the-right.pdf":  {inked: farEnd},
 	"boxes-padded.pdf":          {inked: farEnd},
+
+	"box-with-a-word.pdf":        {refusal: unclearBox},
+	"comb-overfull.pdf":          {pictures: 2},
+	"field-still-right.pdf":      {inked: farEnd, blank: firstGlyph},
+	"field-narrow.pdf":           {inked: image.Rect(335, 685, 345, 695), blank: image.Rect(300, 660, 345, 680)},
+	"field-narrow-multiline.pdf": {inked: firstGlyph, blank: image.Rect(300, 660, 345, 700)},
+	"field-in-symbol.pdf":        {refusal: "page 1 of the PDF has a field, typed mark or note with characters that cannot be drawn"},
+
+	"shared-descendant.pdf":   {inked: image.Rect(504, 700, 512, 718), blank: tailOfMu}, // A missing glyph is a box with a tail.
+	"emboldened.pdf":          {inked: firstGlyph, poppler: true},
+	"outlined-and-filled.pdf": {refusal: missingFont},
+	"space-without-font.pdf":  {poppler: true},
+
+	"typed-power.pdf":      {inked: image.Rect(365, 692, 385, 718)}, // 109 ends before that, and 10^(9) does not.
+	"typed-and-struck.pdf": {refusal: "page 1 of the PDF has a field, typed mark or note whose formatting cannot be drawn"},
+	"note-with-emoji.pdf":  {pictures: 2},
+	"deleted-mark.pdf":     {poppler: true},
+	"hole-for-mark.pdf":    {refusal: damagedPage},
 
 	"typed.pdf":               {inked: spot},
 	"struck.pdf":              {inked: farEnd, poppler: true},
@@ -88,6 +107,7 @@ var fileCases = map[string]fileCase{
 
 	"long-page.pdf":                  {pictures: 5},
 	"large-page-with-large-type.pdf": {},
+	"large-page-with-small-type.pdf": {pictures: 6},
 	"portfolio.pdf":                  {refusal: "is a portfolio"},
 	"dynamic-form.pdf":               {refusal: "is a dynamic XFA form"},
 	"hole-in-page.pdf":               {refusal: damagedPage},

@@ -34,6 +34,15 @@ We ran the converter over public test files, which are not in this repository, a
 - Options of a choice may share a code, and our first version then drew the wrong one. It now reads `/I`.
 - One file that readers show is refused for a wrong checksum on its font. Zeroed bytes can give just that, so the rule stands.
 
+## What is redrawn
+
+An independent test then found that the first version drew too much itself, and so [changed ticks and digits](bugs/completed-pdfs-change.md) that PDFium had drawn rightly.
+The rule is now to leave alone what the file draws, to redraw only what is understood, and to refuse the rest.
+
+- Under `NeedAppearances`, trusting every stored picture would send old values, and redrawing every field lost their layout. So a picture stays if its characters are the value's.
+- A box whose state is off, and whose value is on, was ticked by a filler that sets only values, or cleared by one that sets only states. Either guess can be wrong, so it is refused.
+- Outlined words could keep their font if we rewrote the page's drawing. We rewrite no drawing, so they are refused when that font needs completing.
+
 ## Sound
 
 The browser cannot be asked whether it decoded everything, so the program adds up the container's frames, and demands that much sound. Opus is counted by its packets, since a paused recorder's timestamps have gaps.

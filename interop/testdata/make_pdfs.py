@@ -1,6 +1,7 @@
 """Wrote the PDFs in files/, for files_test.go. It needs pikepdf, ReportLab, fpdf2 and Pillow, and DejaVu's fonts."""
 
 import io
+import re
 from pathlib import Path
 
 import fpdf
@@ -159,6 +160,14 @@ def marks():
     keep("covered-by-square", marked("Quillfeather", Subtype=Name.Square, IC=[0, 0, 0]))
     keep("stamped", marked(Subtype=Name.Stamp, Name=Name.Expired))
     keep("sticky-note", marked(Subtype=Name.Text, Contents=String("Stop warfarin on Monday")))
+    keep("note-with-emoji", marked(Subtype=Name.Text, Contents=String("Fine \N{THUMBS UP SIGN}")))
+    for name, rich in ("typed-power", "10<sup>9</sup>"), ("typed-and-struck", "<s>10</s>9"):
+        words = {"Contents": String("109"), "RC": String(f"<body><p>{rich}</p></body>")}
+        keep(name, marked(Subtype=Name.FreeText, DA=String("/Helv 24 Tf 0 g"), **words))
+    link = saved(marked(Subtype=Name.Link))
+    keep("deleted-mark", re.sub(rb"/Annots \[ \d 0 R", b"/Annots [ 9 0 R", link))
+    mark = re.search(rb"\d 0 obj\n<< /F 4.*?endobj", link, re.DOTALL)[0]
+    keep("hole-for-mark", link.replace(mark, bytes(len(mark))))
     keep("unapplied-redaction", marked("Quillfeather", Subtype=Name.Redact))
 
 
@@ -195,6 +204,34 @@ def redrawn():
     keep("shared-font", shared)
 
 
+def fields_to_redraw():
+    again = {"NeedAppearances": True}
+    keep("box-with-a-word", field(String("No"), Name.Btn, form=again))
+    keep("field-still-right", field(String("2.5"), stored=line("2.5", 200, 8), form=again))
+    keep("comb-overfull", field(String("12345"), Ff=1 << 24, MaxLen=4, form=again))
+    for name, flags in ("field-narrow", 0), ("field-narrow-multiline", 1 << 12):
+        document = field(String("0.125"), Ff=flags, form=again)
+        document.pages[0].Annots[0].Rect = [300, 660, 345, 720]
+        keep(name, document)
+    keep("field-in-symbol", field(String("mg"), form={"DR": Dictionary(Font=Dictionary(Helv=font("Symbol")))}))
+
+
+def completed_fonts():
+    with_minus = font("Helvetica", Encoding=Dictionary(Differences=[138, Name.minus]))
+    keep("outlined-and-filled", glyphs("VOID \x8a3", with_minus, "1 g 2 Tr "))
+    keep("emboldened", glyphs("\x8a3", with_minus, "0 g 0 0 0 RG 2 Tr "))
+    keep("space-without-font", paper(line("Dose:") + line(" ", name="None")))
+
+    document = paper(line("\0\1", 300, size=24, name="A") + line("\0\2", 500, size=24, name="B"))
+    descendants = document.make_indirect(composite().DescendantFonts)
+    for name, entry in ("/A", "<0001> <2265>"), ("/B", "<0002> <2264>"):
+        one = composite()
+        one.DescendantFonts = descendants
+        one.ToUnicode = document.make_stream(f"1 beginbfchar {entry} endbfchar".encode())
+        document.pages[0].Resources.Font[name] = one
+    keep("shared-descendant", document)
+
+
 def scans():
     with pikepdf.open(io.BytesIO(scan("1"))) as document:
         picture = image_of(document.pages[0])
@@ -212,6 +249,7 @@ def scans():
         }.items():
             picture.write(jpeg, filter=Name.DCTDecode)
             keep(name, document)
+    keep("large-page-with-small-type", paper("0.2 0 0 0.2 0 0 cm " + line("Small print", size=50), (3024, 4032)))
     keep("large-page-with-large-type", paper(line("Scanned with an app", size=50), (3024, 4032)))
 
 
@@ -234,5 +272,5 @@ def whole_files():
         keep("unknown-filter", document)
 
 
-for make in (ordinary, fonts, fields, marks, redrawn, scans, whole_files):
+for make in (ordinary, fonts, fields, marks, redrawn, fields_to_redraw, completed_fonts, scans, whole_files):
     make()

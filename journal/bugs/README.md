@@ -512,6 +512,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [recordings-end-servers](recordings-end-servers.md): A very short or very long recording ended model servers
 - [recovery-deadlocks](recovery-deadlocks.md): The rollout that should end an outage never started
 - [redrawn-photos-fill-node](redrawn-photos-fill-node.md): A question of 1.4 MiB took 3.6 GB of its node
+- [redrawn-text-changes-its-meaning](redrawn-text-changes-its-meaning.md): A PDF's redrawn text lost its powers, strikes and symbols
 - [redraws-that-could-not-help](redraws-that-could-not-help.md): Redraws were spent where no other seat could help
 - [refilled-issuers-stop-deputising](refilled-issuers-stop-deputising.md): Issuers that lost their disks in an outage of the log stopped deputising
 - [refusal-after-midnight-counts-for-yesterday](refusal-after-midnight-counts-for-yesterday.md): A true refusal just after midnight left Status at the whole quota

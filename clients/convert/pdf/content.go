@@ -27,6 +27,7 @@ func (t textState) showsWhenFilled() bool { return t.mode == filled || t.mode ==
 // A visit is a stream, with the state that it inherits.
 type visit struct {
 	stream *stream
+	page   int // from which a form may take its fonts
 	textState
 }
 
@@ -35,6 +36,7 @@ type scanner struct {
 	*document
 	resources dict
 	depth     int
+	shown     *strings.Builder // gets the characters, if it is set
 	textState
 }
 
@@ -165,7 +167,7 @@ func (s scanner) fontNamed(key name) object {
 }
 
 // formFonts are the names that forms use for standard fonts, at times without defining them.
-var formFonts = map[name]name{"Helv": "Helvetica", "HeBo": "Helvetica-Bold", "Cour": "Courier", "TiRo": "Times-Roman", "ZaDb": "ZapfDingbats"}
+var formFonts = map[name]name{"Helv": "Helvetica", "HeBo": "Helvetica-Bold", "Cour": "Courier", "TiRo": "Times-Roman", "Symb": "Symbol", "ZaDb": "ZapfDingbats"}
 
 // use checks a picture, or follows a form or a pattern.
 func (s scanner) use(o object) error {
@@ -179,7 +181,7 @@ func (s scanner) use(o object) error {
 	picture := as[name](content.dict["Subtype"]) == "Image" || content.dict["ShadingType"] != nil
 	key := visit{stream: content}
 	if !picture {
-		key.textState = s.textState
+		key.page, key.textState = s.page.number, s.textState
 	}
 	if _, seen := s.visited[key]; !seen {
 		s.visited[key] = nil // for a form that draws itself
@@ -234,6 +236,9 @@ func (s scanner) show(text string, size float64) error {
 		return f.err
 	}
 	f.outlined = f.outlined || !s.showsWhenFilled()
+	if s.shown != nil && s.shown.Len() < maxText {
+		s.shown.WriteString(f.characters(text))
+	}
 	return f.show(text)
 }
 
@@ -242,7 +247,7 @@ func (s scanner) open(f *font) error {
 	if as[name](f.dict["Subtype"]) != "Type3" {
 		return f.load(s.document)
 	}
-	f.embedded = true
+	f.embedded, s.shown = true, nil
 	if own := as[dict](f.dict["Resources"]); own != nil {
 		s.resources = own
 	}

@@ -2,6 +2,7 @@ package pdf
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -24,10 +25,11 @@ type font struct {
 	family    string        // its name in lower case, with only letters and digits
 	foreign   map[byte]rune // the codes that PDFium cannot draw, with their characters, or unknown
 	used      [256]bool
-	outlined  bool       // Some of its text is not simply filled, which is all that a font of type 3 can be.
-	redrawn   bool       // A foreign code was used.
-	composite *composite // in place of foreign and used, if its codes have two bytes
-	err       error      // why it cannot be drawn at all
+	outlined  bool            // Some of its text is not simply filled, which is all that a font of type 3 can be.
+	redrawn   bool            // A foreign code was used.
+	composite *composite      // in place of foreign and used, if its codes have two bytes
+	unicode   map[uint16]rune // of a composite font
+	err       error           // why it cannot be drawn at all
 }
 
 const (
@@ -84,8 +86,11 @@ func (f *font) load(d *document) error {
 			f.embedded = fontProgram.Match(program) || bytes.HasPrefix(program, []byte(type1Segment))
 		}
 	}
-	f.family = notInFamily.ReplaceAllString(strings.ToLower(string(as[name](f.dict["BaseFont"]))), "")
+	f.family = familyOf(as[name](f.dict["BaseFont"]))
 	switch {
+	case f.embedded && isComposite:
+		table, _ := d.unpack(f.dict["ToUnicode"]) // It draws the same without.
+		f.unicode = readToUnicode(table)
 	case f.embedded:
 	case isComposite:
 		if as[name](f.dict["Encoding"]) != "Identity-H" || as[*stream](f.dict["ToUnicode"]) == nil {
@@ -94,13 +99,30 @@ func (f *font) load(d *document) error {
 		table, err := d.unpack(f.dict["ToUnicode"])
 		// Through a map of glyphs or of a known collection, PDFium would not look at that table.
 		glyphs["CIDToGIDMap"], glyphs["CIDSystemInfo"] = nil, dict{"Registry": "Adobe", "Ordering": "Identity", "Supplement": 0.0}
-		f.composite = &composite{descendant: glyphs, characters: readToUnicode(table), pictures: f.hasPictures(), used: map[uint16]rune{}}
+		f.unicode = readToUnicode(table)
+		f.composite = &composite{descendant: glyphs, characters: f.unicode, pictures: f.hasPictures(), used: map[uint16]rune{}}
 		return err
 	default:
 		const symbolic, nonsymbolic = 4, 32
 		f.decode(int(as[float64](descriptor["Flags"]))&(symbolic|nonsymbolic) == symbolic)
 	}
 	return nil
+}
+
+func familyOf(base name) string {
+	return notInFamily.ReplaceAllString(strings.ToLower(string(base)), "")
+}
+
+// characters returns what a string's codes stand for, if the font has a table or the usual encoding.
+func (f *font) characters(text string) string {
+	var characters []rune
+	for ; f.unicode != nil && len(text) >= 2; text = text[2:] {
+		characters = append(characters, f.unicode[uint16(text[0])<<8|uint16(text[1])])
+	}
+	for _, code := range []byte(text) {
+		characters = append(characters, cmp.Or(f.foreign[code], charmap.Windows1252.DecodeByte(code)))
+	}
+	return string(characters)
 }
 
 // decode finds the foreign codes of a simple font that is not embedded.
@@ -227,10 +249,11 @@ func (f *font) complete(fallbackProgram *indirect) {
 	}
 	glyphs, names, widths := dict{}, array{}, make([]float64, 256)
 	for code, used := range f.used {
-		if !used {
+		// Each code that PDFium can draw stays, even if no use of it was seen.
+		r, foreign := f.foreign[byte(code)]
+		if foreign && !used {
 			continue
 		}
-		r, foreign := f.foreign[byte(code)]
 		if !foreign {
 			r = charmap.Windows1252.DecodeByte(byte(code))
 		}

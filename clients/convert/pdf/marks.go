@@ -3,12 +3,9 @@ package pdf
 import (
 	"cmp"
 	"fmt"
-	"html"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"larchmere.example/blindlot/clients/convert/refusal"
 )
@@ -21,10 +18,6 @@ var (
 	drawnByPDFium = []name{"Circle", "Square", "Highlight", "Underline", "StrikeOut", "Squiggly", "Ink", "Text"}
 	// commented are those whose Contents is a comment that a reader shows on a click.
 	commented = append([]name{"Line", "Polygon", "PolyLine", "Stamp", "Caret"}, drawnByPDFium...)
-
-	paragraphEnd = regexp.MustCompile(`(?i)</p\s*>|<br\s*/?>`)
-	raised       = regexp.MustCompile(`(?i)<sup\b[^>]*>|<[^>]*vertical-align:\s*(super|\+|0*\.?0*[1-9])[^>]*>`)
-	tag          = regexp.MustCompile(`<[^>]*>`)
 )
 
 // annotations returns the annotations to draw in place of one: itself with a picture, and the mark of its comment.
@@ -33,9 +26,7 @@ func (d *document) annotations(o object) (drawn array, err error) {
 	a := as[dict](o)
 	kind, rect := as[name](a["Subtype"]), boxOf(a["Rect"])
 	switch {
-	case lost(o) && d.deleted()[o]:
-		return nil, nil
-	case lost(o) || lost(a["AP"]):
+	case lost(o) && !d.deleted()[o] || lost(a["AP"]):
 		return nil, errDamaged
 	case a == nil || int(as[float64](a["F"]))&(hidden|noView) != 0 || kind == "Popup":
 		return nil, nil
@@ -48,7 +39,7 @@ func (d *document) annotations(o object) (drawn array, err error) {
 	} else if picture == nil {
 		picture, rect, err = d.markPicture(a, kind, rect)
 	} else {
-		err = d.useStored(picture)
+		_, err = d.useStored(picture)
 	}
 	if err != nil {
 		return nil, err
@@ -73,6 +64,7 @@ func (d *document) annotations(o object) (drawn array, err error) {
 		return drawn, err
 	}
 	const size = 8
+	comment = spellEmoji(comment)
 	mark := d.note(comment)
 	width := size * fallback().width(mark)
 	x, y := min(rect.right, d.page.box.right-width), min(rect.top-size/2, d.page.box.top-size)
@@ -97,12 +89,14 @@ func storedPicture(a dict, state name) object {
 	return normal
 }
 
-// useStored checks an appearance that the file holds.
-func (d *document) useStored(picture object) error {
+// useStored checks an appearance that the file holds, and returns its characters as far as they are known.
+func (d *document) useStored(picture object) (shown string, err error) {
 	if s := as[*stream](picture); s != nil && s.dict["Resources"] == nil {
 		s.dict["Resources"] = dict{} // for the fonts that it takes from the form
 	}
-	return scanner{document: d, resources: d.page.resources}.use(picture)
+	s := scanner{document: d, resources: d.page.resources, shown: new(strings.Builder)}
+	err = s.use(picture)
+	return s.shown.String(), err
 }
 
 // newForm returns a picture whose coordinates are the page's.
@@ -111,23 +105,13 @@ func newForm(drawing []byte, bounds box, opacity object) object {
 	return newStream(dict{"Subtype": name("Form"), "BBox": bounds.array(), "Resources": state}, append([]byte("/Opacity gs\n"), drawing...))
 }
 
-// contents returns an annotation's words, from its rich text if it has no plain one.
+// contents returns an annotation's words.
 func (d *document) contents(a dict) (string, error) {
 	text, err := d.textOf(a["Contents"])
-	if text == "" && err == nil {
-		text, err = d.textOf(a["RC"])
-		text = raised.ReplaceAllString(paragraphEnd.ReplaceAllString(text, "\n"), "^") // or else 10 to the 9th would become 109
-		text = strings.TrimSpace(html.UnescapeString(tag.ReplaceAllString(text, "")))
+	if err != nil {
+		return "", err
 	}
-	var drawable strings.Builder
-	for _, r := range text {
-		if unicode.In(r, unicode.So, unicode.Sk) && !fallback().has(r) { // such as an emoji
-			fmt.Fprintf(&drawable, "[%U]", r)
-		} else {
-			drawable.WriteRune(r)
-		}
-	}
-	return drawable.String(), err
+	return d.withRichText(strings.TrimSpace(text), a["RC"])
 }
 
 // markPicture draws an annotation that has no stored picture, and returns its bounds. It returns nil if PDFium draws it, or if no reader does.
@@ -136,9 +120,12 @@ func (d *document) markPicture(a dict, kind name, rect box) (picture object, bou
 	var drawing []byte
 	switch kind {
 	case "FreeText":
-		words := label{fromTop: true, alignment: as[float64](a["Q"]), turn: int(as[float64](a["Rotate"]))}.styled(a["DA"])
+		words := label{multiline: true, alignment: as[float64](a["Q"]), turn: int(as[float64](a["Rotate"]))}.styled(a["DA"])
 		if words.text, err = d.contents(a); err != nil {
 			return nil, rect, err
+		}
+		if otherMeaning.MatchString(strings.ToLower(as[string](a["DS"]))) {
+			return nil, rect, errRichText
 		}
 		inner := rect
 		if by := numbersOf(a["RD"]); len(by) == 4 {

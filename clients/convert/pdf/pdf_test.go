@@ -138,10 +138,11 @@ func TestAFieldOrMarkIsDrawnAsTheWordsThatItStandsFor(t *testing.T) {
 		return out
 	}
 	for keys, like := range map[string]string{
-		"/Widget/FT/Btn/V(No)": "/Widget/FT/Tx/Q 1/V(No)",
-		"/Widget/FT/Tx/V(0.025)/AA<</F<</JS(AFPercent_Format(1, 0);)>>>>": "/Widget/FT/Tx/V(2.5%)",
-		"/FreeText/RC(<p>10<sup>9</sup></p>)":                             "/FreeText/Contents(10^9)",
-		"/Text/Contents<feffd83edd14>":                                    "/Text/Contents([U+1F914])",
+		"/FreeText/Contents(O2)/RC(<p>O<span style='vertical-align:-2pt'>2</span></p>)": "/FreeText/Contents(O_(2))",
+		"/Widget/FT/Tx/Ff 33554432/V(109)/RV(<p>10<sup>9</sup></p>)":                    "/Widget/FT/Tx/V(10^(9))",
+		"/Widget/FT/Tx/V(0.025)/AA<</F<</JS(AFPercent_Format(1, 0);)>>>>":               "/Widget/FT/Tx/V(2.5%)",
+		"/FreeText/RC(<p>10<sup>9</sup></p>)":                                           "/FreeText/Contents(10^(9))",
+		"/Text/Contents<feffd83edd14>":                                                  "/Text/Contents([U+1F914])",
 	} {
 		if !bytes.Equal(drawn(keys), drawn(like)) {
 			t.Errorf("%s is not drawn as %s", keys, like)
@@ -149,9 +150,38 @@ func TestAFieldOrMarkIsDrawnAsTheWordsThatItStandsFor(t *testing.T) {
 	}
 }
 
+func TestWhatIsNotUnderstoodIsNotRedrawn(t *testing.T) {
+	for keys, want := range map[string]error{
+		"/Widget/FT/Btn/V(No)": errButton,
+		"/Widget/FT/Tx/V(5)/AA<</F<</JS(event.value *= 1000)>>>>":    errScripted,
+		"/FreeText/Contents(mg)/DA(/Symb 9 Tf)":                      errScript,
+		"/FreeText/Contents(10 mg)/DS(text-decoration:line-through)": errRichText,
+		"/Text/RC(<td>1</td><td>2</td>)":                             errRichText,
+	} {
+		file := saved("/Annots[<</Rect[0 0 35 30]/Subtype"+keys+">>]", "")
+		if _, err := Prepare(file, file); !errors.Is(err, want) {
+			t.Errorf("%s gave %v, want %v", keys, err, want)
+		}
+	}
+}
+
+func TestAFormIsFollowedWithEachPagesFonts(t *testing.T) {
+	second := "<</Contents 4 0 R/Resources<</Font<</Good<</BaseFont/Webdings>>>>/XObject<</X 5 0 R>>>>>>"
+	file := bytes.Replace(saved(twoFonts, "/X Do", streamOf("", "/Good 9 Tf (a) Tj"), second), []byte("[3 0 R]"), []byte("[3 0 R 6 0 R]"), 1)
+	if _, err := Prepare(file, file); !errors.Is(err, errFont) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAJPEGWithNoHeightIsRefused(t *testing.T) {
+	if err := checkJPEG([]byte("\xff\xd8\xff\xc0\x00\x0b\x08\x00\x00\x00\x08\x01\x01\x11\x00")); !errors.Is(err, errFilter) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
 func TestANumberInANarrowBoxStaysOnOneLine(t *testing.T) {
-	for _, fromTop := range []bool{false, true} {
-		drawing, err := new(document).set(nil, label{text: "0.1255", size: 12, fromTop: fromTop}, box{0, 0, 35, 30})
+	for _, wraps := range []bool{false, true} {
+		drawing, err := new(document).set(nil, label{text: "0.1255", size: 12, multiline: wraps}, box{0, 0, 35, 30})
 		var baselines []string
 		for _, glyph := range regexp.MustCompile(`q 0\.\d+ .* (\S+) cm`).FindAllSubmatch(drawing, -1) {
 			baselines = append(baselines, string(glyph[1]))

@@ -34,7 +34,8 @@ func checkJPEG(data []byte) error {
 		marker := rest[1]
 		restarts = restarts || marker == restartEvery
 		if marker >= baseline && marker <= lastFrame && marker != huffman {
-			if frame = marker; frame > progressive || rest[4] != 8 { // It is arithmetic or lossless, or has 12 bits.
+			// It may be arithmetic or lossless, have 12 bits, or state its height only at its end.
+			if frame = marker; frame > progressive || rest[4] != 8 || bytes.HasPrefix(rest[5:], []byte{0, 0}) {
 				return errFilter
 			}
 		}

@@ -1,9 +1,12 @@
 package pdf
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
 	utf "golang.org/x/text/encoding/unicode"
@@ -27,14 +30,8 @@ var (
 	docEncoding = []rune("•†‡…—–ƒ⁄‹›−‰„“”‘’‚™ﬁﬂŁŒŠŸŽıłœšž\ufffd€")
 )
 
-// textOf is paddedText without the spaces around it.
+// textOf decodes a text string or a text stream (ISO 32000-1, 7.9.2).
 func (d *document) textOf(o object) (string, error) {
-	text, err := d.paddedText(o)
-	return strings.TrimSpace(text), err
-}
-
-// paddedText decodes a text string or a text stream (ISO 32000-1, 7.9.2).
-func (d *document) paddedText(o object) (string, error) {
 	text := as[string](o) + string(as[name](o))
 	if as[*stream](o) != nil || lost(o) {
 		data, err := d.unpack(o)
@@ -74,6 +71,19 @@ func (d *document) admit(text string) error {
 	return nil
 }
 
+// spellEmoji writes the number of each emoji that cannot be drawn, so that one does not cost the user a whole report.
+func spellEmoji(comment string) string {
+	var spelled strings.Builder
+	for _, r := range comment {
+		if unicode.In(r, unicode.So, unicode.Sk) && !fallback().has(r) {
+			fmt.Fprintf(&spelled, "[%U]", r)
+		} else {
+			spelled.WriteRune(r)
+		}
+	}
+	return spelled.String()
+}
+
 // A label is text that is to fill a box.
 type label struct {
 	text      string
@@ -81,15 +91,18 @@ type label struct {
 	colour    []float64
 	alignment float64 // 0 is left, 1 the middle and 2 right
 	turn      int     // degrees, against the clock
-	fromTop   bool    // and wrapped, or else it is centred between top and bottom
+	font      name    // of the form's, in which a reader sets it
+	multiline bool    // It wraps and starts at the top, or else is centred between top and bottom.
 	cells     int     // of a field with one box for each character
 }
 
-// styled takes a label's size and colour from a default appearance string, such as "/Helv 12 Tf 0 g".
+// styled takes a label's font, size and colour from a default appearance string, such as "/Helv 12 Tf 0 g".
 func (l label) styled(appearance object) label {
 	var numbers []float64
 	for words := (&lexer{rest: []byte(as[string](appearance))}); words.more(); {
 		switch word := words.next().(type) {
+		case name:
+			l.font = word
 		case float64:
 			numbers = append(numbers, word)
 		case keyword:
@@ -104,8 +117,31 @@ func (l label) styled(appearance object) label {
 	return l
 }
 
+// inSymbols reports whether a reader would draw a label's letters as other signs.
+func (d *document) inSymbols(l label) bool {
+	defined := as[dict](as[dict](as[dict](d.form["DR"])["Font"])[l.font])
+	return (&font{family: familyOf(cmp.Or(as[name](defined["BaseFont"]), formFonts[l.font], l.font))}).hasPictures()
+}
+
+// linesIn returns a label's lines within a width, in type of size 1, and whether they fit. No word or number is broken.
+func (l label) linesIn(width float64) (lines []string, fits bool) {
+	lines = strings.Split(l.text, "\n")
+	unbroken := lines
+	switch {
+	case l.cells > 0:
+		const widestDigit = 0.64
+		return lines, len(lines) == 1 && utf8.RuneCountInString(l.text) <= l.cells && widestDigit*float64(l.cells) <= width
+	case l.multiline:
+		lines, unbroken = fallback().wrap(l.text, width), strings.FieldsFunc(l.text, func(r rune) bool { return r == ' ' || r == '\n' })
+	}
+	return lines, !slices.ContainsFunc(unbroken, func(part string) bool { return fallback().width(part) > width })
+}
+
 // set appends a label to a drawing. Its type shrinks until all of it fits, and text that would be too small to read goes to the notes.
 func (d *document) set(drawing []byte, l label, within box) ([]byte, error) {
+	if d.inSymbols(l) {
+		return nil, errScript
+	}
 	width, height := within.width(), within.height()
 	if l.turn%180 != 0 {
 		width, height = height, width
@@ -118,36 +154,30 @@ func (d *document) set(drawing []byte, l label, within box) ([]byte, error) {
 	if err := d.admit(l.text); err != nil {
 		return nil, err
 	}
-	// A number that is broken in two reads as another one.
-	unbroken := strings.Split(l.text, "\n")
-	if l.fromTop {
-		unbroken = strings.Fields(l.text)
-	}
-	widest := 0.0
-	for _, part := range unbroken {
-		widest = max(widest, fallback().width(part))
-	}
 	var lines []string
 	for size = max(size, smallestType); ; size *= 0.9 {
 		if size < smallestType {
 			l.cells, size, lines = 0, smallestType, []string{d.note(l.text)}
 			break
 		}
-		if lines = fallback().wrap(l.text, (width-margin)/size); widest*size <= width-margin && float64(len(lines))*size*leading <= height+0.01 {
+		var fits bool
+		if lines, fits = l.linesIn((width - margin) / size); fits && float64(len(lines))*size*leading <= height+0.01 {
 			break
 		}
 	}
+	d.page.noteType(size)
 	// The origin goes to the box's middle, and turns with the text.
 	cos, sin := [4]int{1, 0, -1, 0}[l.turn/90&3], [4]int{0, 1, 0, -1}[l.turn/90&3]
 	drawing = fmt.Appendf(drawing, "q 0 g %s%d %d %d %d %.3f %.3f cm\n", paint(l.colour, false), cos, sin, -sin, cos, (within.left+within.right)/2, (within.bottom+within.top)/2)
 	y := float64(len(lines)) * size * leading / 2
-	if l.fromTop {
+	if l.multiline {
 		y = height / 2
 	}
 	const ascent = 0.93
 	y -= ascent * size
-	if characters := []rune(l.text); len(characters) <= l.cells && len(lines) == 1 {
-		first := (l.cells - len(characters)) * int(min(max(l.alignment, 0), 2)) / 2
+	alignment := min(max(l.alignment, 0), 2)
+	if characters := []rune(l.text); l.cells > 0 {
+		first := (l.cells - len(characters)) * int(alignment) / 2
 		for i, r := range characters {
 			x := width*((float64(first+i)+0.5)/float64(l.cells)-0.5) - size*fallback().width(string(r))/2
 			drawing = fallback().draw(drawing, string(r), x, y, size)
@@ -156,7 +186,7 @@ func (d *document) set(drawing []byte, l label, within box) ([]byte, error) {
 	}
 	for _, line := range lines {
 		spare := width - margin - size*fallback().width(line)
-		drawing = fallback().draw(drawing, line, (margin-width)/2+spare*min(max(l.alignment, 0), 2)/2, y, size)
+		drawing = fallback().draw(drawing, line, (margin-width)/2+spare*alignment/2, y, size)
 		y -= size * leading
 	}
 	return append(drawing, "Q\n"...), nil
