@@ -23,6 +23,8 @@ Below, `pkg.Name` stands for `TestKnownIssueName` in that package, and a script 
 | A full list of bars | Script `stolen-issuer-fills-bars-for-good` | It needs orders that the operator signs. A bound on peers' lists would also keep the operator's orders from spreading |
 | A second kill loses a batch | Script `second-kill-voids-open-order` | [The rest of a fix](bugs/stop-throws-away-a-batch.md) |
 | An urgent rollback | `plan.AnUrgentRollbackRunsOverItsTime` | Traced to each seat's drain and three seats' proofs, and not built |
+| A burst under Node.js | Script `npm-burst-loses-some` | [The rest of a fix](bugs/burst-expires-in-storage-queue.md), not traced |
+| Sound PDFs that are refused, and damage that is not seen | `pdf.ACommentInHebrewIsRefused`, `pdf.AMarkThatAPackedTableFreesPassesForDamage`, `pdf.ACutInlinePictureIsNotSeen` | The converter sets no script from the right, and reads no packed table or inline picture |
 | What is left of the fixes for files, the phone, model servers, the ledger and the operator's tools | **None** for the other lines of the page on those | [Files](faithful-files.md), [the phone](one-way-for-each-rule.md), [model servers](ranges-of-requests.md), [seals](seals-across-lives.md), [keys](where-a-token-can-be-spent.md) |
 | Resumes in an overload | `admit.AFloodKeepsOutResumesThatStateNoPriority`, for browsers and earlier apps | [The rest of a fix](bugs/flood-resets-resumes-over-tcp.md) |
 | A browser loses two relays | Script `browser-loses-two-relays` | [The rest of a fix](bugs/browser-runs-out-of-connections.md) |
