@@ -245,6 +245,8 @@ func (c *conductor) rotateTokenKey(ctx context.Context, s *step) error {
 		return fmt.Errorf("the token key is promised until %s", rotated.WaitsUntil)
 	}
 	s.then = func(ctx context.Context) error {
+		ctx, cancel := context.WithDeadline(ctx, c.clock.Start.Add(c.plan.DurationS.Duration()+orderLimit))
+		defer cancel()
 		for sleep.For(ctx, time.Second) == nil {
 			if now, err := op.Status(ctx); err == nil && now.TokenEpoch > before.TokenEpoch {
 				return nil

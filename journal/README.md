@@ -150,6 +150,7 @@ So are its paths and the names of its tests: older entries come from before the 
 - [under-the-knee](under-the-knee.md): Holding an overload just under the knee
 - [lost-data-that-stays](lost-data-that-stays.md): Why each remaining case of lost data stays
 - [seals-across-lives](seals-across-lives.md): Keeping a shard's tokens through planned stops and one crash
+- [changed-tests-after-v07](changed-tests-after-v07.md): Which changed tests are looser than in v0.7
 - [vouchers](vouchers.md): Vouchers for what is left of a slot
 - [where-a-token-can-be-spent](where-a-token-can-be-spent.md): When the token key changes, and where it can be spent
 

@@ -36,6 +36,8 @@ A restarts, and B grants its new run. C crashes before it does. B's seal now nam
 
 So a join that is cut short by a further stop, beside a crash, still breaks a shard: 33 of 4,000 schedules of three, and 1 of 4,000 of five. Those schedules put many steps within 30 ms of each other, so real fleets meet it far less.
 
+The judge of `planned` first forgave every break of a schedule after one such break, and with one cut join in a shard of five. An independent check, by a model, found that. It now forgives only a break at which the crashed place and the cut joins make a quorum, and 3,000 schedules of each shape pass. Forgiving shards of three alone was tried: seed 1251 of five fails.
+
 ## How long a break waits
 
 | Option | Result |

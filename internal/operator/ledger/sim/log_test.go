@@ -70,7 +70,9 @@ func (w *world) control() {
 	next.life = l.rule.Step(w.controllerTime(), next.life, next.inUse)
 	if next.life.Number > was.life.Number && next.life.Origin == lives.Broken {
 		next.breaks++
-		w.brokeInAJoin = w.brokeInAJoin || w.joinMeetsCrash()
+		if w.joinMeetsCrash() {
+			w.breaksInAJoin++
+		}
 	}
 	if next.life.Number > was.life.Number {
 		w.cutJoinsShort()

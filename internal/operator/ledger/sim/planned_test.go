@@ -47,7 +47,7 @@ func (w *world) planned() {
 		rest()
 	}
 	w.awaitService("a shard after planned stops", 2*patience)
-	if w.breaks > 0 && !w.brokeInAJoin || w.breaks == 0 && !w.within(patience, func() bool { return w.acceptsNew(epoch) }) {
+	if w.breaks > w.breaksInAJoin || w.breaks == 0 && !w.within(patience, func() bool { return w.acceptsNew(epoch) }) {
 		w.fail("lost tokens: the shard broke %d times", w.breaks)
 	}
 }
@@ -114,10 +114,11 @@ func (w *world) crashOnce(at *place) {
 	}
 }
 
-// joinMeetsCrash reports whether one place has crashed while another's join is cut short, as docs/protocol/ledger.md lists among the limits.
+// joinMeetsCrash reports whether a crashed place and those whose joins were cut short make a quorum, which is an open bug.
 func (w *world) joinMeetsCrash() bool {
+	sound := func(at *place) bool { return !at.crashed && (!at.joining || !at.joinCutShort) }
 	return slices.ContainsFunc(w.places, func(at *place) bool { return at.crashed }) &&
-		slices.ContainsFunc(w.places, func(at *place) bool { return at.joining && at.joinCutShort && !at.crashed })
+		len(slices.DeleteFunc(slices.Clone(w.places), sound)) >= w.shape.Quorum()
 }
 
 // deadAndCrashed has one replica crash for good, and the others perhaps restart in turn. Enough of them then crash to end the quorum.

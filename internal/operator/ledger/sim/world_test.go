@@ -38,8 +38,8 @@ type world struct {
 	// displaced is what the supervisor does with a process that has exited because another has its place.
 	displaced func(*process)
 	log       log
-	// brokeInAJoin says that a break was founded while joinMeetsCrash.
-	brokeInAJoin bool
+	// breaksInAJoin counts the breaks that were founded while joinMeetsCrash.
+	breaksInAJoin int
 	spenders
 	stats
 }
