@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"syscall"
 	"syscall/js"
 
 	"larchmere.example/blindlot"
@@ -49,6 +50,9 @@ func await(ctx context.Context, promised js.Value) (js.Value, error) {
 	case value := <-fulfilled:
 		return value, nil
 	case reason := <-rejected:
+		if js.Global().Call("Object", reason).Get("code").Equal(js.ValueOf("ECONNREFUSED")) {
+			return js.Undefined(), syscall.ECONNREFUSED // by which the client knows that it is not offline
+		}
 		return js.Undefined(), errors.New(js.Global().Call("String", reason).String())
 	case <-ctx.Done():
 		return js.Undefined(), ctx.Err()
