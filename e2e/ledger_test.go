@@ -25,7 +25,7 @@ func (f *fleet) spendAll(w *wire, n int) []token.Token {
 	f.t.Helper()
 	tokens := must(w.issuer.Mint(n))
 	for _, tok := range tokens {
-		eventually(f.t, func() error { return w.ask(w.relay, w.seal(0, tok)) })
+		eventually(f.t, func() error { return w.askWith(w.relay, tok) })
 	}
 	return tokens
 }
@@ -34,7 +34,7 @@ func (f *fleet) wantRefused(w *wire, why problem.Code, tokens []token.Token) {
 	f.t.Helper()
 	for _, tok := range tokens {
 		eventually(f.t, func() error {
-			err := w.ask(w.relay, w.seal(0, tok))
+			err := w.askWith(w.relay, tok)
 			if err == nil {
 				f.t.Fatal("a token was accepted twice")
 			}

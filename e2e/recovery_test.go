@@ -49,7 +49,7 @@ func (w *wire) awaitLedger(t *testing.T) {
 	t.Helper()
 	eventually(t, func() error {
 		for i := range 16 * len(w.gateways) {
-			if err := w.ask(w.gateways[i%len(w.gateways)], w.seal(0, w.token())); err != nil {
+			if err := w.askWith(w.gateways[i%len(w.gateways)], w.token()); err != nil {
 				return err
 			}
 		}

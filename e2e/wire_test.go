@@ -150,6 +150,15 @@ func (w *wire) seal(seat attest.Seat, tok token.Token) sealed {
 	return w.sealTo(must(w.view.Admit(seat, must(w.bundle(seat)), w.now())), tok)
 }
 
+// askWith asks seat 0 a question with tok. A gateway that has no ledger to spend at gives no bundle either.
+func (w *wire) askWith(via route, tok token.Token) error {
+	bundle, err := w.bundle(0)
+	if err != nil {
+		return err
+	}
+	return w.ask(via, w.sealTo(must(w.view.Admit(0, bundle, w.now())), tok))
+}
+
 func (w *wire) sealTo(to *view.Recipient, tok token.Token) sealed {
 	s := sealed{question: randomBytes(100), token: tok, sealer: must(v1phone.Seal(to, tok.Digest(), w.now()))}
 	head := bhttp.Request{Method: http.MethodPost, Scheme: "https", Authority: "node.invalid", Path: exchange.AskPath}

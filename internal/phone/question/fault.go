@@ -111,6 +111,9 @@ func (m *Machine) Failed(now time.Time, f Facts, id ID, fault Fault) {
 	if id != 0 && fault.Cause >= Seat {
 		m.backOff.disprove(Offline, OldView)
 	}
+	if r.need == Issuer && fault.Cause == Path {
+		m.requests.silences = 0 // One issuer has replied, so the link is no reason to wait longer for a silent one.
+	}
 	if r.need == Room && !f.Short && !fault.Outage {
 		m.room = granted // It asked only to rule out an outage.
 	}
