@@ -11,4 +11,5 @@ An independent check, by a model, read the changes to existing tests that came w
 | Three breaks in an hour | Close breaks may now wait 75 s for the hour's last key, where v0.7 took 10 s and then ran out of keys | Deliberate. The promise says so |
 | A phone gives up on a silent node after 8 to 11 s, not 3 | It follows from outliving a pause of 6 s | Deliberate |
 | The drill takes a phone's word that a token never left | Nodes' notes check it, so a token that reached only a gateway escapes | Open |
+| e2e's `spendAll`, `wantRefused` and `awaitLedger` also retry a failed fetch of a bundle | Made after that check. A gateway is now out of order while no shard of the key in use votes, so the gap that they always waited out can come one request earlier | Open: nobody else has read it |
 | "No relay" is `unavailable`, a transparent GIF becomes a PNG, and three cases of PDFs | Justified | |

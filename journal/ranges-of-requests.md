@@ -10,7 +10,7 @@ Package `model/ranges` has each option's range for each server. It began in `wir
 Three minutes on llama.cpp played 2,400 requests, and five on vLLM 200, on a machine that was several times oversubscribed. No server ended. The steady chat waited at most 1.1 s and 14 s.
 The first run on vLLM showed that it takes 128 `stop_token_ids`, where the table said 4,096. Two failures on llama.cpp were the test's own: a phone with a deadline of 5 ms gives up just before it, so the test now cancels.
 
-In a longer run on vLLM, the steady chat's eleventh question waited 46 s, while two more vLLMs and a simulation had those cores at a higher priority. That run logged no times of its requests.
+In a longer run on vLLM, the steady chat's eleventh question waited 46 s, while two more vLLMs and a simulation had those cores at a higher priority. That run logged no times of its requests. In its hour vLLM never crashed, and none of the other 3,227 steady questions waited over the limit of 30 s. An hour on llama.cpp passed: 18,726 steady questions waited at most 1.7 s.
 A replay that did log them was still at the ranges' ends by then, and that question took 4 s. Through the ends and the first 47 seeds, none of 107 took over 9.6 s. So the stall did not repeat, and its cause is not proved.
 
 ## Telling merged tokens apart

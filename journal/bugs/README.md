@@ -520,6 +520,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [refusals-bring-on-a-refill](refusals-bring-on-a-refill.md): Refusals brought on a light user's next refill
 - [refused-claim-behind-an-array](refused-claim-behind-an-array.md): A `refuse` rule that pointed through a list never matched
 - [refused-provisioning-removes-a-shard](refused-provisioning-removes-a-shard.md): `provision keys` removed machines
+- [refused-relay-is-offline-under-node](refused-relay-is-offline-under-node.md): Under Node.js a relay that refused connections counted as no network
 - [refused-restore-unlinks-raft-file](refused-restore-unlinks-raft-file.md): A refused restore took a running replica's Raft file from under it
 - [regenerated-turn-visits-old-seats](regenerated-turn-visits-old-seats.md): A regenerated second turn went, for nothing, to other chats' seats
 - [region-cut-skips-trial](region-cut-skips-trial.md): A broken release reached a whole pool at once
@@ -662,6 +663,7 @@ The finders were models, testing the unchanged programs. [One entry](../open-bug
 - [sideways-photo](sideways-photo.md): The model saw a portrait photo sideways
 - [sideways-progressive-is-rejected](sideways-progressive-is-rejected.md): A sideways progressive JPEG with restart markers is rejected
 - [silent-address-stops-log](silent-address-stops-log.md): A silent IPv6 route to the witnesses stopped the log
+- [silent-issuer-outlasts-a-break](silent-issuer-outlasts-a-break.md): A silent issuer kept a phone over 10 s after a break
 - [silent-platform-stalls-rollout](silent-platform-stalls-rollout.md): One silent platform stalled a rollout for ever
 - [silent-seat-stays-under-patch-floor](silent-seat-stays-under-patch-floor.md): A seat with a hung platform stayed listed under a raised patch floor
 - [silent-second-replica-gets-no-spend](silent-second-replica-gets-no-spend.md): Two slow disks lost their tokens again
